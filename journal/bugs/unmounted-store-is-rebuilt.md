@@ -6,7 +6,7 @@
 
 **Cause.** A shorter catalog was only logged, and a restart forgot even that.
 
-**Fix.** Validators and writers keep the number and the hash of the newest catalog in `history/store-catalog`, and every load of the catalog fails if the store lacks it. A height would not do, because a new writer can overtake it. The operator accepts a rollback with an object `rollbacks/NUMBER`, or by changing `location`.
+**Fix.** Validators and writers keep the number and the hash of the newest catalog in `history/store-catalog`, and every load of the catalog fails if the store lacks it. A height would not do, because a new writer can overtake it. The operator accepts a rollback with an object `rollbacks/NUMBER`.
 
 **Rejected.** A configuration key needs a restart of every validator, and stays set for the next rollback. Not creating the directory misses an empty mount point and an old replica.
 

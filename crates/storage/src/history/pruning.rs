@@ -73,6 +73,19 @@ impl History {
         plan
     }
 
+    /// Ends a round that is complete for a pruning, but too old for it, and then empties `read_back`. Otherwise every
+    /// round would expire while the maintenance thread runs long steps between its prunings.
+    fn restart_stale_round(&self, first_kept_height: u64, read_back: &mut ReadBack) {
+        let mut round = self.retention.round.lock();
+        if round.is_stale((self.config.read_clock)())
+            && self.plan_pruning(first_kept_height.min(self.find_first_unarchived_height(&round))).end_height
+                > 0
+        {
+            round.start_next_round();
+            round.discard_outdated(read_back);
+        }
+    }
+
     /// Returns the next heights up to `last_height` that the destination of `read_back` must serve. It first empties a
     /// `read_back` of an earlier round.
     pub fn find_expired_heights(
@@ -82,7 +95,9 @@ impl History {
         finalized_height: u64,
     ) -> Result<Option<Range<u64>>> {
         self.retention.round.lock().discard_outdated(read_back);
-        let plan = self.plan_pruning(self.find_first_kept_height(finalized_height)?.min(last_height + 1));
+        let first_kept_height = self.find_first_kept_height(finalized_height)?;
+        self.restart_stale_round(first_kept_height, read_back);
+        let plan = self.plan_pruning(first_kept_height.min(last_height + 1));
         let list_unverified = |heights: Range<u64>| {
             read_back.heights.find_next_absent(heights.start)..heights.end.min(plan.end_height) + 1
         };

@@ -18,6 +18,7 @@ mod simulation;
 mod snapshots;
 mod state;
 mod state_sync;
+mod store_backups;
 mod store_faults;
 mod store_gaps;
 mod time_descents;

@@ -65,6 +65,20 @@ fn a_read_back_expires_while_another_destination_delays_the_pruning() {
 }
 
 #[test]
+fn a_read_back_is_renewed_while_maintenance_delays_the_pruning() {
+    let (model, objects) = (ChainModel::new(110, 6), MemoryObjects::new(0));
+    let mut node = SteppedNode::start_validator(&model, &objects, true);
+    node.finalize_to(&model, 100);
+    // The store is polled every second during a maintenance step of 8 s.
+    for _ in 0..8 {
+        while node.stepped.run_sealing_step().unwrap() {}
+        advance_clock(Duration::from_secs(1));
+    }
+    node.stepped.store.prune_history().unwrap();
+    assert!(get_first_stored_height(&node) > 20);
+}
+
+#[test]
 fn a_read_back_that_takes_hours_permits_a_pruning() {
     let config = StoreConfig {
         history_retention_blocks: Some(20),

@@ -171,6 +171,12 @@ impl HistoryStore {
 
     /// Reads the newest catalog. On a writer or a validator, it fails if the store has lost an earlier result.
     pub(super) fn load_catalog(&self) -> Result<Arc<Catalog>> {
+        let (catalog, watermark_result) = self.poll_catalog()?;
+        watermark_result.map(|()| catalog)
+    }
+
+    /// Returns the newest catalog, and the result of its check for a rollback. Only reads may use it if that has failed.
+    pub(super) fn poll_catalog(&self) -> Result<(Arc<Catalog>, Result<()>)> {
         let mut known = self.catalog.lock();
         if known.number == 0 || self.read_catalog(known.number)?.as_ref() != Some(&known) {
             *known = self.find_newest_catalog()?.into();
@@ -179,10 +185,9 @@ impl HistoryStore {
             *known = next.into();
         }
         self.check_earlier_catalogs(known.number)?;
-        if let Some(watermark) = &self.watermark {
-            watermark.lock().record_catalog(self, &known)?;
-        }
-        Ok(known.clone())
+        let watermark_result =
+            self.watermark.as_ref().map_or(Ok(()), |watermark| watermark.lock().record_catalog(self, &known));
+        Ok((known.clone(), watermark_result))
     }
 
     /// Commits the change that `apply_change` makes to the newest catalog, unless that returns `false`. Returns whether it

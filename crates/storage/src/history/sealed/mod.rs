@@ -81,7 +81,7 @@ impl HistoryStore {
         let chain_id = directory.get_chain_id();
         let catalog = Arc::new(Catalog::new(chain_id));
         let watermark = (config.is_writer || config.limits_pruning)
-            .then(|| CatalogWatermark::open(directory, &config.location).map(Mutex::new))
+            .then(|| CatalogWatermark::open(directory).map(Mutex::new))
             .transpose()?;
         Ok(Self {
             chain_id,

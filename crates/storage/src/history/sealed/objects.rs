@@ -25,7 +25,7 @@ pub trait ObjectStore: Debug + Send + Sync {
 pub struct HistoryStoreConfig {
     /// The objects of this chain.
     pub objects: Arc<dyn ObjectStore>,
-    /// Identifies the store. Within one location, the node refuses a rollback that the operator has not accepted.
+    /// The directory or the URL of the store, for error messages.
     pub location: String,
     /// Whether this node seals volumes, merges indexes and repairs damage.
     pub is_writer: bool,

@@ -17,10 +17,9 @@ const RECORD_FILE: &str = "store-catalog";
 /// The operator accepts a rollback by creating an object with a higher number below this prefix.
 const ROLLBACK_PREFIX: &str = "rollbacks";
 
-/// The newest catalog that this node has read at `location`.
-#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+/// The newest catalog that this node has read. It applies to every `location`, because one store can have many paths.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 struct CatalogRecord {
-    location: String,
     number: u64,
     hash: Hash,
     /// The highest number below [`ROLLBACK_PREFIX`] at that time.
@@ -39,13 +38,12 @@ pub(super) struct CatalogWatermark {
 }
 
 impl CatalogWatermark {
-    /// A damaged record, or that of another location, counts as none.
-    pub fn open(directory: &DataDirectory, location: &str) -> Result<Self> {
+    /// A damaged record counts as none.
+    pub fn open(directory: &DataDirectory) -> Result<Self> {
         let path = directory.get_history_path().join(RECORD_FILE);
         let record = match CatalogRecord::read_file(&path) {
-            Ok(record) if record.location == location => record,
-            Err(error) if !error.is_damage() => return Err(error),
-            _ => CatalogRecord { location: location.into(), ..CatalogRecord::default() },
+            Err(error) if error.is_damage() => CatalogRecord::default(),
+            result => result?,
         };
         Ok(Self { path, record, is_saved: true })
     }
@@ -59,7 +57,7 @@ impl CatalogWatermark {
                 return Err(self.describe_rollback(store, newest));
             }
             let rollback_number = rollback_number.max(self.record.rollback_number);
-            self.record = CatalogRecord { number, hash, rollback_number, ..self.record.clone() };
+            self.record = CatalogRecord { number, hash, rollback_number };
             self.is_saved = false;
         }
         if !self.is_saved {
@@ -82,10 +80,12 @@ impl CatalogWatermark {
     }
 
     fn describe_rollback(&self, store: &HistoryStore, newest: &Catalog) -> StorageError {
-        let CatalogRecord { location, number, rollback_number, .. } = &self.record;
+        let CatalogRecord { number, rollback_number, .. } = &self.record;
+        let location = &store.get_config().location;
         let reason = format!(
             "it lacks the catalog {number} that this node has read, and its newest is {}. Mount or restore it. If the \
-             rollback is intended, create the empty object {location}/{}/{ROLLBACK_PREFIX}/{}",
+             rollback is intended, or this is a new store, create the empty object \
+             {location}/{}/{ROLLBACK_PREFIX}/{}",
             newest.number,
             store.chain_id,
             rollback_number.saturating_add(1)

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
@@ -24,6 +25,20 @@ const STEP_RECEIPT_COUNT: usize = 1 << 22;
 pub(super) fn describe_other_chain(height: u64, actual: Hash, expected: Hash) -> StorageError {
     let reason = format!("its result at height {height} is {actual}, but this node's is {expected}");
     StorageError::from_corruption(Path::new("the history store"), reason)
+}
+
+/// Returns the descending heights up to `last_height` at which to compare the store with the own chain. The distance
+/// between the shared checkpoints grows, so their number is logarithmic.
+fn list_link_heights(last_height: u64) -> Vec<u64> {
+    let last_number = last_height / SHARED_CHECKPOINT_INTERVAL;
+    let shared_heights = std::iter::successors(Some(0), |distance| Some(distance + 1 + distance / 16))
+        .take_while(|distance| *distance < last_number)
+        .map(|distance| (last_number - distance) * SHARED_CHECKPOINT_INTERVAL);
+    let heights =
+        [last_height, last_height - last_height % CHECKPOINT_INTERVAL].into_iter().chain(shared_heights);
+    let mut heights = Vec::from_iter(heights.filter(|height| *height > 0));
+    heights.dedup();
+    heights
 }
 
 /// What a [`StoreVerifier`] keeps between its steps.
@@ -55,21 +70,9 @@ impl<'a> StoreVerifier<'a> {
     pub fn run_step(&mut self) -> Result<bool> {
         let (store, history) = (self.store, &self.shared.history);
         let start_time = (history.config.read_clock)();
-        let catalog = store.load_catalog().and_then(|catalog| {
-            store.pages.is_unreachable.store(false, Ordering::Relaxed);
-            Ok((self.find_linked_height(&catalog)?, catalog))
-        });
         // A store that does not answer may have lost its data.
         let (linked_height, catalog) =
-            catalog.inspect_err(|_| history.set_sealed_heights(ReadBack::default()))?;
-        let (_, previous_height) =
-            std::mem::replace(&mut *store.linked.lock(), (catalog.clone(), linked_height));
-        if catalog.get_last_height() < previous_height {
-            let reason =
-                format!("it ends at height {}, but had {previous_height}", catalog.get_last_height());
-            store.record_failure(&StorageError::from_corruption(Path::new("the history store"), reason));
-            self.state.verified = ReadBack::default();
-        }
+            self.link_catalog().inspect_err(|_| history.set_sealed_heights(ReadBack::default()))?;
         let config = store.get_config();
         let mut read_result = match config.limits_pruning {
             true => self.verify_expired_blocks(&catalog, linked_height, start_time),
@@ -88,6 +91,34 @@ impl<'a> StoreVerifier<'a> {
         Ok(read_result? || has_sealed)
     }
 
+    /// Links the newest catalog for reads, and returns it with its linked height. A rollback that the operator has not
+    /// accepted is an error, but a node that serves reads links that catalog too.
+    fn link_catalog(&mut self) -> Result<(u64, Arc<Catalog>)> {
+        let store = self.store;
+        let (catalog, watermark_result) = store.poll_catalog()?;
+        let rollback_error = match watermark_result {
+            Err(error) if error.is_damage() && store.get_config().serves_reads => Some(error),
+            result => result.map(|()| None)?,
+        };
+        store.pages.is_unreachable.store(false, Ordering::Relaxed);
+        let linked_height =
+            self.find_linked_height(&catalog).map_err(|error| rollback_error.clone().unwrap_or(error))?;
+        let (_, previous_height) =
+            std::mem::replace(&mut *store.linked.lock(), (catalog.clone(), linked_height));
+        // Warnings have a rate limit, and only that of the rollback names the remedy.
+        if let Some(error) = rollback_error {
+            self.state.verified = ReadBack::default();
+            return Err(error);
+        }
+        if catalog.get_last_height() < previous_height {
+            let reason =
+                format!("it ends at height {}, but had {previous_height}", catalog.get_last_height());
+            store.record_failure(&StorageError::from_corruption(Path::new("the history store"), reason));
+            self.state.verified = ReadBack::default();
+        }
+        Ok((linked_height, catalog))
+    }
+
     fn find_own_result_hash(&self, height: u64) -> Option<Hash> {
         let read_result = |height| {
             self.shared
@@ -103,14 +134,14 @@ impl<'a> StoreVerifier<'a> {
     /// blocks are then this node's too.
     fn find_linked_height(&self, catalog: &Catalog) -> Result<u64> {
         let last_height = catalog.get_last_height().min(self.shared.get_history_height());
-        let heights =
-            [1, CHECKPOINT_INTERVAL, SHARED_CHECKPOINT_INTERVAL].map(|step| last_height - last_height % step);
-        let mut heights = heights.into_iter().filter(|height| *height > 0);
         let find_hash = |height| {
             self.find_own_result_hash(height)
                 .or_else(|| self.store.source_checkpoints.as_ref()?.find_hash(height))
         };
-        let Some((height, expected)) = heights.find_map(|height| Some((height, find_hash(height)?))) else {
+        let mut own_hashes = list_link_heights(last_height)
+            .into_iter()
+            .filter_map(|height| Some((height, find_hash(height)?)));
+        let Some((height, expected)) = own_hashes.next() else {
             // A running chain gets further checkpoints from its peers.
             if last_height > 0 && self.store.get_config().is_chain_ended {
                 let reason = format!(
@@ -121,13 +152,33 @@ impl<'a> StoreVerifier<'a> {
             }
             return Ok(0);
         };
-        match self.read_stored_result_hash(catalog, height)? {
-            actual if actual == expected => Ok(height),
-            actual if self.store.get_config().is_chain_ended => self
-                .find_common_height(catalog, height)?
-                .ok_or(describe_other_chain(height, actual, expected)),
-            actual => Err(describe_other_chain(height, actual, expected)),
+        let error = match self.compare_result_hash(catalog, height, expected) {
+            Ok(result) => return result,
+            Err(error) if error.is_damage() && self.store.get_config().serves_reads => error,
+            Err(error) => return Err(error),
+        };
+        // A backup can lack its last volumes. An error keeps the previous link, so only a higher one is of use.
+        let previous_height = self.store.linked.lock().1;
+        for (height, expected) in own_hashes.take_while(|(height, _)| *height > previous_height) {
+            match self.compare_result_hash(catalog, height, expected) {
+                Err(error) if error.is_damage() => {}
+                result => return result.flatten(),
+            }
         }
+        Err(error)
+    }
+
+    /// Returns the linked height that the result at `height` gives. The outer error is that of the read at `height`.
+    fn compare_result_hash(&self, catalog: &Catalog, height: u64, expected: Hash) -> Result<Result<u64>> {
+        Ok(match self.read_stored_result_hash(catalog, height)? {
+            actual if actual == expected => Ok(height),
+            actual if self.store.get_config().is_chain_ended => {
+                self.find_common_height(catalog, height).and_then(|common_height| {
+                    common_height.ok_or(describe_other_chain(height, actual, expected))
+                })
+            }
+            actual => Err(describe_other_chain(height, actual, expected)),
+        })
     }
 
     fn read_stored_result_hash(&self, catalog: &Catalog, height: u64) -> Result<Hash> {

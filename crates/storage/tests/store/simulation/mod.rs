@@ -310,7 +310,7 @@ fn random_faults_lose_nothing_durable_and_the_repair_ends() {
 
 #[test]
 fn an_index_whose_blocks_are_damaged_delays_no_other_rebuild() {
-    assert!([711, 890, 1061].into_iter().all(|seed| run_seed(seed).is_some()));
+    assert!([510, 711, 738, 779, 890, 1015, 1061].into_iter().all(|seed| run_seed(seed).is_some()));
 }
 
 #[test]

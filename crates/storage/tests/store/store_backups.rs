@@ -1,0 +1,86 @@
+//! Nodes whose history store is an incomplete or an older copy.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use mesa_storage::*;
+
+use crate::chain_model::*;
+use crate::history_store::SteppedNode;
+use crate::memory_objects::MemoryObjects;
+
+/// Starts a writer without local blocks from the state at `height`, in the data directory `directory`.
+fn open_writer(
+    directory: &DataDirectory,
+    model: &ChainModel,
+    height: u64,
+    objects: &Arc<MemoryObjects>,
+    location: &str,
+) -> SteppedStore {
+    let history_store = HistoryStoreConfig { location: location.into(), ..objects.build_config(5) };
+    let config = StoreConfig { history_store: Some(history_store), ..build_config() };
+    let log = BlockLog::open(directory, height).unwrap().0.get_reader();
+    let hooks = StoreHooks { verify_snapshot: Box::new(|_| Ok(())), handle_event: Box::new(drop) };
+    SteppedStore::open(directory, log, model.build_snapshot(height), None, config, hooks).unwrap()
+}
+
+#[test]
+fn a_rollback_is_detected_after_a_restart_with_another_location() {
+    let (model, objects) = (ChainModel::new(30, 3), MemoryObjects::new(0));
+    SteppedNode::start_writer(&model, objects.build_config(5)).finalize_to(&model, 20).seal_and_merge();
+    let path = tempfile::tempdir().unwrap();
+    let directory = DataDirectory::open(path.path(), CHAIN_ID).unwrap();
+    let poll_store = |objects, location| open_writer(&directory, &model, 0, objects, location).run_sealing();
+    poll_store(&objects, "/node/store").unwrap();
+    // A complete copy needs no marker.
+    poll_store(&objects, "/copy").unwrap();
+
+    let empty_objects = MemoryObjects::new(0);
+    let message = poll_store(&empty_objects, "/node/../copy").unwrap_err().to_string();
+    assert!(message.ends_with(&format!(" /node/../copy/{CHAIN_ID}/rollbacks/1")), "{message}");
+    empty_objects.create_object("rollbacks/1", Bytes::new()).unwrap();
+    poll_store(&empty_objects, "/node/../copy").unwrap();
+}
+
+#[test]
+fn a_restarted_writer_serves_an_older_copy_before_the_rollback_is_accepted() {
+    let (model, objects) = (ChainModel::new(290, 1), MemoryObjects::new(0));
+    let sealer = SteppedNode::start_writer(&model, objects.build_config(20));
+    sealer.finalize_to(&model, 260).seal_and_merge();
+    let backup = objects.0.lock().objects.clone();
+    sealer.finalize_to(&model, 280).seal_and_merge();
+    let path = tempfile::tempdir().unwrap();
+    let directory = DataDirectory::open(path.path(), CHAIN_ID).unwrap();
+    open_writer(&directory, &model, 280, &objects, "").run_sealing().unwrap();
+
+    objects.0.lock().objects = backup.clone();
+    let writer = open_writer(&directory, &model, 280, &objects, "");
+    writer.store.get_checkpoints().store_hashes([(256, model.get_block(256).result.compute_hash())]);
+    assert!(writer.run_sealing().unwrap_err().to_string().ends_with("rollbacks/1"));
+    assert_eq!(writer.store.read_block(5).unwrap().unwrap().result, model.get_block(5).result);
+    assert!(objects.0.lock().objects == backup);
+}
+
+#[test]
+fn a_backup_without_its_last_volumes_is_linked_at_a_lower_checkpoint() {
+    let (model, objects) = (ChainModel::new(10, 3).with_idle_blocks(8_500), MemoryObjects::new(0));
+    let config =
+        HistoryStoreConfig { page_bytes: 1 << 14, pack_bytes: 1 << 20, ..objects.build_config(1_200) };
+    let writer = SteppedNode::start_writer(&model, config);
+    writer.finalize_to(&model, 4_800).seal_and_merge();
+    let copied_names = objects.list_objects("blocks");
+    writer.finalize_to(&model, 8_400).seal_and_merge();
+    objects.0.lock().objects.retain(|name, _| !name.starts_with("blocks") || copied_names.contains(name));
+
+    let reader = SteppedNode::start_reader(&model, &objects, 8_500);
+    let store = &reader.stepped.store;
+    let hashes = [4_096, 8_192].map(|height| (height, model.get_block(height).result.compute_hash()));
+    store.get_checkpoints().store_hashes(hashes);
+    reader.stepped.run_sealing().unwrap();
+    // Later polls report the damage, and keep the link.
+    assert!(reader.stepped.run_sealing().unwrap_err().is_damage());
+    assert_eq!(store.get_history_store_status().unwrap().height, 4_096);
+    for height in [5, 4_096] {
+        assert_eq!(store.read_block(height).unwrap().unwrap().result, model.get_block(height).result);
+    }
+}
