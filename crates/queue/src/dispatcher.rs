@@ -35,10 +35,9 @@ pub(crate) async fn run_dispatcher(worker: Arc<Worker>) {
     let progress = Mutex::new(Progress::new(worker.options.lease_timeout));
     let mut doubts_version = false;
     loop {
-        if let Err(error) = acquire_lease(&worker).await {
+        if let Err(error) = acquire_lease(&worker, &progress).await {
             tracing::warn!(%error, "the payment queue cannot acquire its lease");
         } else {
-            progress.lock().start_lease();
             let Err(error) = tokio::try_join!(
                 renew_lease(&worker, &progress),
                 dispatch_payments(&worker, &progress, doubts_version)
@@ -55,7 +54,7 @@ pub(crate) async fn run_dispatcher(worker: Arc<Worker>) {
 }
 
 /// A lease has timed out once this worker has seen one revision for `lease_timeout`, so no clocks are compared.
-async fn acquire_lease(worker: &Worker) -> Result<(), QueueError> {
+async fn acquire_lease(worker: &Worker, progress: &Mutex<Progress>) -> Result<(), QueueError> {
     let (mut revision, mut change_time) = (None, Instant::now());
     loop {
         let state = worker.read_state().await?;
@@ -67,6 +66,7 @@ async fn acquire_lease(worker: &Worker) -> Result<(), QueueError> {
         if is_available
             && worker.store.acquire_lease(&worker.lease_token, state.revision, state.chain_id).await?
         {
+            progress.lock().start_lease(!state.last_error.is_empty());
             return Ok(());
         }
         sleep(IDLE_POLL_INTERVAL).await;

@@ -28,10 +28,11 @@ impl Progress {
         }
     }
 
-    /// Starts the first step. The timeout doubles if the previous lease ended in a stall.
-    pub(crate) fn start_lease(&mut self) {
+    /// Starts the first step. After a stall, the timeout doubles if the store still `has_error`, which each recorded
+    /// outcome clears. Otherwise another worker was fast enough, and the timeout is reset.
+    pub(crate) fn start_lease(&mut self, has_error: bool) {
         if std::mem::take(&mut self.is_stalled) {
-            self.timeout *= 2;
+            self.timeout = if has_error { 2 * self.timeout } else { self.min_timeout };
         }
         self.open_count = 0;
         self.start_step();
@@ -60,5 +61,20 @@ impl Progress {
         self.is_stalled.then(|| {
             format!("the signing worker has waited for its signer or its nodes for over {seconds:.1} s")
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn timeout_doubles_only_while_no_worker_records_an_outcome() {
+        let mut progress = Progress::new(Duration::from_secs(2));
+        for (has_error, expected_seconds) in [(true, 20), (true, 40), (false, 10), (false, 10)] {
+            progress.is_stalled = true;
+            progress.start_lease(has_error);
+            assert_eq!(progress.timeout.as_secs(), expected_seconds);
+        }
     }
 }

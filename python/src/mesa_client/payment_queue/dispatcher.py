@@ -54,7 +54,6 @@ class Dispatcher:
         while True:
             try:
                 await self._acquire_lease()
-                self._progress.start_lease()
                 async with asyncio.TaskGroup() as tasks:
                     tasks.create_task(self._renew_lease())
                     tasks.create_task(self._dispatch_payments(tasks))
@@ -80,6 +79,7 @@ class Dispatcher:
             is_free = state.lease_token in ("", self._store.lease_token)
             is_available = is_free or time.monotonic() - change_time >= self._lease_timeout
             if is_available and await self._store.acquire_lease(state.revision):
+                self._progress.start_lease(bool(state.last_error))
                 return
             await asyncio.sleep(_IDLE_POLL_SECONDS)
 

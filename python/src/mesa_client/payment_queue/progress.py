@@ -15,10 +15,14 @@ class Progress:
         self._timeout = self._min_timeout = _LEASE_TIMEOUT_MULTIPLE * lease_timeout
         self._open_count, self._wait_start_time, self._is_stalled = 0, 0.0, False
 
-    def start_lease(self) -> None:
-        """Starts the first step. The timeout doubles if the previous lease ended in a stall."""
+    def start_lease(self, has_error: bool) -> None:
+        """Starts the first step.
+
+        After a stall, the timeout doubles if the store still `has_error`, which each recorded outcome clears.
+        Otherwise another worker was fast enough, and the timeout is reset.
+        """
         if self._is_stalled:
-            self._timeout *= 2
+            self._timeout = 2 * self._timeout if has_error else self._min_timeout
         self._open_count, self._is_stalled = 0, False
         self.start_step()
 
