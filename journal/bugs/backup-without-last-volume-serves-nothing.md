@@ -10,4 +10,4 @@
 
 **Cost.** A logarithmic number of reads per failing poll. The blocks above the last readable checkpoint stay unavailable, because no own hash links them.
 
-**Test.** `a_backup_without_its_last_volumes_is_linked_at_a_lower_checkpoint`.
+**Tests.** `a_backup_without_its_last_volumes_is_linked_at_a_lower_checkpoint`, and for the unavailable blocks `known_issue_a_new_gateway_serves_no_block_above_the_last_checkpoint_of_a_backup`.

@@ -61,8 +61,8 @@ fn a_restarted_writer_serves_an_older_copy_before_the_rollback_is_accepted() {
     assert!(objects.0.lock().objects == backup);
 }
 
-#[test]
-fn a_backup_without_its_last_volumes_is_linked_at_a_lower_checkpoint() {
+/// Returns a new reader that has polled a backup whose catalogs end at height 8,400, and whose blocks end at 4,800.
+fn start_reader_of_incomplete_backup() -> (ChainModel, SteppedNode) {
     let (model, objects) = (ChainModel::new(10, 3).with_idle_blocks(8_500), MemoryObjects::new(0));
     let config =
         HistoryStoreConfig { page_bytes: 1 << 14, pack_bytes: 1 << 20, ..objects.build_config(1_200) };
@@ -77,10 +77,25 @@ fn a_backup_without_its_last_volumes_is_linked_at_a_lower_checkpoint() {
     let hashes = [4_096, 8_192].map(|height| (height, model.get_block(height).result.compute_hash()));
     store.get_checkpoints().store_hashes(hashes);
     reader.stepped.run_sealing().unwrap();
+    (model, reader)
+}
+
+#[test]
+fn a_backup_without_its_last_volumes_is_linked_at_a_lower_checkpoint() {
+    let (model, reader) = start_reader_of_incomplete_backup();
+    let store = &reader.stepped.store;
     // Later polls report the damage, and keep the link.
     assert!(reader.stepped.run_sealing().unwrap_err().is_damage());
     assert_eq!(store.get_history_store_status().unwrap().height, 4_096);
     for height in [5, 4_096] {
         assert_eq!(store.read_block(height).unwrap().unwrap().result, model.get_block(height).result);
     }
+}
+
+#[test]
+#[should_panic(expected = "the backup's block 4800 is not served")]
+fn known_issue_a_new_gateway_serves_no_block_above_the_last_checkpoint_of_a_backup() {
+    let (_, reader) = start_reader_of_incomplete_backup();
+    let error = reader.stepped.store.read_block(4_800).err();
+    assert!(error.is_none(), "the backup's block 4800 is not served: {error:?}");
 }
