@@ -11,7 +11,7 @@ use anyhow::{Context, bail, ensure};
 use crossbeam_channel::Sender;
 use mesa_api::{ChainEnd, EncodedConfirmation, ResultProof};
 use mesa_node::read_genesis;
-use mesa_storage::{ChainStore, ReadLevel};
+use mesa_storage::{ChainStore, ReadLevel, SnapshotSidecar};
 use mesa_sync::ChainVerifier;
 use mesa_types::predecessor::PredecessorTip;
 use mesa_types::{BlockResult, ChainId, Genesis, Hash, ValidatorSet};
@@ -58,11 +58,13 @@ impl Seal {
     }
 
     /// Publishes and finalizes the blocks up to the last one. Fails if they are not those that the successor continues.
+    /// `base_proof` is that of [`prove_snapshot`] for the loaded snapshot.
     pub fn finalize_chain(
         self,
         replay: Replay,
         logged_blocks: impl Iterator<Item = anyhow::Result<ConfirmedBlock>>,
         publisher: Publisher,
+        base_proof: Option<ResultProof>,
     ) -> anyhow::Result<()> {
         let (node, server, served_check) =
             (publisher.node.clone(), publisher.server.clone(), publisher.served_check.clone());
@@ -83,7 +85,7 @@ impl Seal {
         node.store.flush()?;
         server.notify_finalized();
         let successor_chain_id = self.successor.compute_chain_id();
-        let last_confirmed = prove_last_confirmed(&node.store, self.tip.height);
+        let last_confirmed = prove_last_confirmed(&node.store, self.tip.height, base_proof);
         node.freshness.chain_end.get_or_init(|| ChainEnd {
             successor_chain_id,
             successor: self.successor,
@@ -177,14 +179,29 @@ async fn repair_set_proofs(sets: Arc<StoredSets>, config: GatewayConfig, last_se
     }
 }
 
+/// Proves the block of a snapshot with the confirmation that finalized it.
+pub(crate) fn prove_snapshot(sidecar: &SnapshotSidecar) -> Option<ResultProof> {
+    let (block, confirmation) = (sidecar.ancestors.last()?, EncodedConfirmation(sidecar.finality.clone()));
+    Some(ResultProof { header: block.header, results: vec![block.result], confirmation: Some(confirmation) })
+}
+
 /// Builds [`ChainEnd::last_confirmed`]. Without it, clients accept only the proofs that lead to the last block.
-fn prove_last_confirmed(store: &ChainStore, last_height: u64) -> Option<ResultProof> {
+fn prove_last_confirmed(
+    store: &ChainStore,
+    last_height: u64,
+    base_proof: Option<ResultProof>,
+) -> Option<ResultProof> {
     let mut results = Vec::new();
     for height in (1..=last_height).rev().take(MAX_UNCONFIRMED_BLOCKS) {
         let stored = store.read_block_without_receipts(height);
-        let stored = stored
-            .inspect_err(|error| tracing::warn!(height, %error, "found no last confirmation"))
-            .ok()??;
+        let stored = stored.inspect_err(|error| tracing::warn!(height, %error, "cannot read a last block"));
+        let Ok(Some(stored)) = stored else {
+            // A chain that was recovered from a snapshot may lack the blocks up to it.
+            let mut proof = base_proof.filter(|proof| height <= proof.header.height)?;
+            results.truncate((last_height - proof.header.height) as usize);
+            proof.results.extend(results.into_iter().rev());
+            return Some(proof);
+        };
         results.push(stored.result);
         if let Some(confirmation) = stored.confirmation {
             results.reverse();

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use crossbeam_channel::{Sender, bounded};
+use mesa_api::ResultProof;
 use mesa_node::api::{MAX_QUEUED_PROOFS, build_rpc_config};
 use mesa_node::feed::BlockFeed;
 use mesa_node::incident_log::run_pending_rebuild;
@@ -34,7 +35,7 @@ use crate::link::start_links;
 use crate::monitor::GatewayMonitor;
 use crate::node::GatewayNode;
 use crate::publisher::{Publisher, ReceivedBlock};
-use crate::sealed::{Replay, Seal};
+use crate::sealed::{Replay, Seal, prove_snapshot};
 use crate::sets::StoredSets;
 use crate::sources::Sources;
 use crate::state_sync::StateSync;
@@ -81,8 +82,9 @@ pub fn run_gateway(config: &GatewayConfig) -> anyhow::Result<()> {
         dispute: dispute.clone(),
     };
 
-    let RestoredState { execution, store, log, records, base_result, base_header } =
+    let RestoredState { execution, store, log, records, base_result, base_proof } =
         startup.restore_state(seal.as_ref().map_or(u64::MAX, |seal| seal.tip.height))?;
+    let base_header = base_proof.as_ref().map(|proof| proof.header);
     let served_check = ServedCheck::new(&settings, &execution.guard)?;
     // Clients' calls do not run on these threads, so they delay neither blocks nor forwarded transactions.
     let upstream_runtime = build_runtime("upstream", core_count.div_ceil(4))?;
@@ -110,7 +112,8 @@ pub fn run_gateway(config: &GatewayConfig) -> anyhow::Result<()> {
             runtime: handle.clone(),
         };
         supervisor.spawn_thread("follower", move || {
-            seal.finalize_chain(replay, logged_blocks, publisher).map(|()| drop(handle.spawn(serve_clients)))
+            seal.finalize_chain(replay, logged_blocks, publisher, base_proof)
+                .map(|()| drop(handle.spawn(serve_clients)))
         })?;
     } else {
         handle.spawn(serve_clients);
@@ -150,8 +153,8 @@ struct RestoredState {
     log: ArchiveLog,
     records: LogReplay,
     base_result: BlockResult,
-    /// The header of the snapshot's block, or `None` for genesis.
-    base_header: Option<BlockHeader>,
+    /// The proof of the snapshot's block, or `None` for genesis.
+    base_proof: Option<ResultProof>,
 }
 
 /// What the steps of [`run_gateway`] share.
@@ -201,8 +204,8 @@ impl Startup<'_> {
             StoreConfig { history_store, ..build_store_config(settings) },
             build_store_hooks(settings, supervisor.clone(), move |reason| freshness.record_halt(reason)),
         )?;
-        let base_header = sidecar.and_then(|sidecar| Some(sidecar.ancestors.last()?.header));
-        Ok(RestoredState { execution, store, log, records, base_result, base_header })
+        let base_proof = sidecar.and_then(prove_snapshot);
+        Ok(RestoredState { execution, store, log, records, base_result, base_proof })
     }
 
     /// Starts the block feed and a gateway's forwarding, and builds the server, which accepts no connection yet.

@@ -2,6 +2,7 @@
 
 use std::process::{Child, Command};
 
+use mesa_client::api::methods::GetGenesis;
 use mesa_testnet::PortReservation;
 use serde_json::{Value, json};
 
@@ -77,6 +78,26 @@ fn a_dropped_validator_is_no_participant_of_the_sealed_archive() {
         assert_eq!(response["error"]["data"]["name"], expected, "{response}");
         assert_eq!(response["result"].is_object(), expected.is_null(), "{response}");
     }
+}
+
+#[test]
+fn a_sealed_archive_without_its_last_block_proves_the_finality_of_its_snapshot() {
+    let mut network = crate::successor_clients::start_validator();
+    let data_path = network.get_data_path(0);
+    let has_snapshot = || !list_files(&data_path.join("snapshots"), "snapshot").is_empty();
+    network.cluster.wait_until_status(0, |_| has_snapshot()).unwrap();
+    network.cluster.kill_all().unwrap();
+    ["log", "history"].into_iter().for_each(|name| std::fs::remove_dir_all(data_path.join(name)).unwrap());
+    let tip = network.accept_losses("next", &network.format_sources([0]), "it has no log").predecessor;
+    // The recovery rebuilds empty blocks from their headers, but not blocks with transactions.
+    std::fs::remove_dir_all(network.cluster.get_directory().get_path().join("next/predecessor/data/history"))
+        .unwrap();
+    let port = PortReservation::reserve_ports(1).unwrap();
+    let archive = SealedArchive::start(&network, "next", &port, "");
+    let read_genesis = async { Connection::connect(&archive.address).await?.call(&GetGenesis {}).await };
+    let end = network.runtime.block_on(read_genesis).unwrap().value.end.unwrap();
+    assert_eq!((end.get_confirmed_height(), end.find_block_id(tip.height)), (tip.height, Some(tip.block_id)));
+    assert_eq!(end.last_confirmed.unwrap().confirmation.unwrap().0.vote.root_result_hash, tip.result_hash);
 }
 
 #[test]
