@@ -366,16 +366,24 @@ impl Network {
         }
     }
 
+    /// Permits `--unconfirmed-blocks` only if `chain` has entries above its last confirmation.
+    fn build_minimal_options(&self, sources: &[&PathBuf], chain: &[TestBlock]) -> RecoveryOptions {
+        let mut unconfirmed = chain.iter().rev().take_while(|block| block.confirmation.is_none());
+        let needs_decision = unconfirmed.any(|block| block.proposal.block.get_entry_count() > 0);
+        let unconfirmed_blocks = needs_decision.then_some(UnconfirmedBlocks::Keep);
+        RecoveryOptions { unconfirmed_blocks, ..self.build_options(sources) }
+    }
+
     /// Checks that `sources` need no further option, and give a successor of `chain` with a complete archive.
     #[track_caller]
     pub fn assert_recovers(&self, sources: &[&PathBuf], chain: &[TestBlock]) {
-        assert_eq!(assert_tip(&self.build_options(sources), chain).missing_heights, []);
+        assert_eq!(assert_tip(&self.build_minimal_options(sources, chain), chain).missing_heights, []);
     }
 
     /// Checks that `sources` are refused with `expected`, and give a successor of `chain` with `--accept-height`.
     #[track_caller]
     pub fn assert_loses(&self, sources: &[&PathBuf], chain: &[TestBlock], expected: &str) -> RecoveryReport {
-        let (options, height) = (self.build_options(sources), chain.len() as u64);
+        let (options, height) = (self.build_minimal_options(sources, chain), chain.len() as u64);
         assert_refused(run_recovery(&options), expected);
         assert_refused(
             run_recovery(&RecoveryOptions { accepted_height: Some(height + 1), ..options.clone() }),

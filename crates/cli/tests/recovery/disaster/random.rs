@@ -109,6 +109,14 @@ fn lose_disks(
     height
 }
 
+/// Returns the `--accept-height` option that the refusal `message` names. Its only losses must be incomplete sources.
+fn parse_accept_option(message: &str) -> String {
+    let mut losses = message.lines().filter(|line| line.starts_with("  "));
+    assert!(losses.all(|loss| loss.contains("may lack the latest blocks")), "{message}");
+    let (_, height) = message.trim_end().rsplit_once("--accept-height ").expect(message);
+    format!("--accept-height {height}")
+}
+
 fn run_seed(seed: u64) {
     let random = &mut Random(Hash::digest(&[&seed.to_le_bytes()]));
     let tuning = if seed.is_multiple_of(2) {
@@ -134,32 +142,35 @@ fn run_seed(seed: u64) {
 
         let late_index = list_indexes(&faults, &[Late])[0];
         let indexes = Vec::from_iter((0..NETWORK_SIZE).filter(|index| *index != late_index));
-        let mut options = String::new();
-        let format_arguments = |options: &str| {
-            format!("--unconfirmed-blocks keep {options} {}", network.format_sources(indexes.clone()))
-        };
+        let (mut options, mut accept_option) = (String::new(), String::new());
+        let format_arguments =
+            |options: &str| format!("{options} {}", network.format_sources(indexes.clone()));
         let mut result = network.write_successor("next", &format_arguments(&options));
+        if result.as_ref().is_err_and(|message| message.contains("--unconfirmed-blocks keep")) {
+            options += "--unconfirmed-blocks keep ";
+            result = network.write_successor("next", &format_arguments(&options));
+        }
         // The lagging source cannot answer for a recovering one, which may also be ahead of an intact one.
         let is_recovering = !list_indexes(&faults, &[Syncing, Recovering]).is_empty();
         assert!(result.is_err() || !list_indexes(&faults, &[Intact, Damaged]).is_empty(), "{result:?}");
         if let Some(message) = result.as_ref().err().filter(|_| is_recovering) {
-            let mut losses = message.lines().filter(|line| line.starts_with("  "));
-            assert!(losses.all(|loss| loss.contains("may lack the latest blocks")), "{message}");
-            let (_, height) = message.trim_end().rsplit_once("--accept-height ").expect(message);
-            options = format!("--accept-height {height}");
+            accept_option = parse_accept_option(message);
+            options += &accept_option;
             result = network.write_successor("next", &format_arguments(&options));
         }
         let report = result.unwrap();
         println!("the cancelled scheduled set is {:?}", report.cancelled_set_number);
         assert!(report.predecessor.height >= kept_height && report.missing_heights.is_empty(), "{report:?}");
-        let reordered = format!(
-            "--skip-history --unconfirmed-blocks keep {options} {}",
-            network.format_sources(indexes.iter().rev().copied())
-        );
+        let reordered =
+            format!("--skip-history {options} {}", network.format_sources(indexes.iter().rev().copied()));
         assert_eq!(network.write_successor("reordered", &reordered).unwrap().chain_id, report.chain_id);
-        indexes
-            .iter()
-            .for_each(|index| drop(network.retire_validator(*index, &format!("next {options}")).unwrap()));
+        for index in &indexes {
+            if let Err(message) = network.retire_validator(*index, "next") {
+                assert!([Syncing, Recovering].contains(&faults[*index]), "{message}");
+                assert_eq!(parse_accept_option(&message), accept_option);
+                network.retire_validator(*index, &format!("next {accept_option}")).unwrap();
+            }
+        }
         assert_archive_has_payments(network, "next");
         let mut successor = PaymentCluster::resume(network.initialize_successor("next").cluster, Vec::new());
         assert_eq!(count_payments(&successor, 0), payment_count);
