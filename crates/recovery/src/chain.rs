@@ -23,7 +23,9 @@ use crate::replay::Replayer;
 use crate::scan::{SnapshotFile, Source, scan_source};
 use crate::sets::Sets;
 use crate::tip::{Tip, TipSelector};
-use crate::unconfirmed::{Position, describe_transactions, excludes_conflict, find_last_confirmed_block};
+use crate::unconfirmed::{
+    Position, UnconfirmedBlocks, describe_transactions, excludes_conflict, find_last_confirmed_block,
+};
 
 /// How far this machine's clock may be behind those of the validators.
 const MAX_CLOCK_LAG_MS: u64 = 10_000;
@@ -40,8 +42,8 @@ pub(crate) struct ChainRequest<'a> {
     pub tip_id: Option<BlockId>,
     pub kept_id: Option<BlockId>,
     pub approved_rules_version: Option<u8>,
-    /// Whether the chain ends at its last confirmed block if it would have [`RecoveredChain::disputed_transactions`].
-    pub drops_unconfirmed_blocks: bool,
+    /// Where the chain ends if it would have [`RecoveredChain::disputed_transactions`]. The default keeps them.
+    pub unconfirmed_blocks: Option<UnconfirmedBlocks>,
     pub report_progress: &'a dyn Fn(&str),
 }
 
@@ -63,7 +65,8 @@ pub(crate) struct RecoveredChain {
     /// The slot of the highest block that is certified, or is the ancestor of a confirmed block.
     pub certified_slot: Slot,
     /// Describes the transactions of the last blocks, if those may conflict with a confirmed block that no source has.
-    pub disputed_transactions: Vec<String>,
+    /// Each has its height.
+    pub disputed_transactions: Vec<(u64, String)>,
     /// The number of wallets without those that such transactions opened.
     pub inherited_wallet_count: u32,
     /// The number of wallets after the last block that the first source has confirmed, or 0 if that was not replayed.
@@ -82,7 +85,7 @@ struct Selection {
     certified_slot: Slot,
     /// Whether the sources leave open that a confirmed block is not on the chain.
     may_lack_blocks: bool,
-    disputed_transactions: Vec<String>,
+    disputed_transactions: Vec<(u64, String)>,
 }
 
 impl RecoveredChain {
@@ -361,12 +364,25 @@ impl<'a> Search<'a> {
             return Ok(selection);
         }
         let transactions = describe_transactions(index, confirmed.height)?;
-        if self.request.drops_unconfirmed_blocks && !transactions.is_empty() {
+        let last_kept_id = match self.request.unconfirmed_blocks.filter(|_| !transactions.is_empty()) {
+            None | Some(UnconfirmedBlocks::Keep) => None,
+            Some(UnconfirmedBlocks::Drop) => Some(confirmed.block_id),
+            Some(UnconfirmedBlocks::KeepThrough(height)) if height == confirmed.height => {
+                Some(confirmed.block_id)
+            }
+            Some(UnconfirmedBlocks::KeepThrough(height)) => {
+                let tip_height = index.headers.get(selection.tip.block_id)?.map_or(0, |tip| tip.height);
+                let entry =
+                    index.chain.get(height)?.filter(|_| height > confirmed.height).with_context(|| {
+                        format!("keep-through is {height}, expected {} to {tip_height}", confirmed.height)
+                    })?;
+                Some(entry.header.compute_id(&index.chain_id))
+            }
+        };
+        if let Some(block_id) = last_kept_id {
             // The losses stay those of the longer chain: the operator has given up only its last blocks.
-            let tip = Tip {
-                unchecked_block: selection.tip.unchecked_block,
-                ..Tip::from_certified_block(confirmed.block_id)
-            };
+            let tip =
+                Tip { unchecked_block: selection.tip.unchecked_block, ..Tip::from_certified_block(block_id) };
             let shorter = self.link_chain(tip, selection.snapshots, sets)?;
             selection = Selection { losses: selection.losses, ..shorter };
         }
@@ -408,7 +424,13 @@ impl<'a> Search<'a> {
         let signing_sets = &sets.sets[self.verifier.get_set(confirmed.slot).number as usize..];
         // Step 3 has one validator's log, and leaves this question to step 2.
         let may_lack_blocks = self.request.tip_id.is_none()
-            && !excludes_conflict(&self.sources, &self.verifier, signing_sets, certified_slot);
+            && !excludes_conflict(
+                &self.sources,
+                &self.verifier,
+                signing_sets,
+                confirmed.slot,
+                certified_slot,
+            );
         losses.extend(comparison.list_incomplete_sources(may_lack_blocks.then_some(confirmed.height)));
         // Step 3 finds the transactions of known blocks in `find_omitted_height`.
         losses.extend(comparison.list_lost_acks(tip.first_uncertified_slot, self.request.tip_id.is_some())?);

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use mesa_node::{NodeSettings, read_genesis};
 use mesa_storage::{Checkpoints, DataDirectory, Snapshot, SnapshotHeader};
 use mesa_types::predecessor::{Predecessor, StakedKey};
@@ -128,7 +128,7 @@ pub fn write_successor(options: &RecoveryOptions, report_progress: &dyn Fn(&str)
         tip_id: None,
         kept_id: options.kept_block_id,
         approved_rules_version: options.approved_rules_version,
-        drops_unconfirmed_blocks: options.unconfirmed_blocks == Some(UnconfirmedBlocks::Drop),
+        unconfirmed_blocks: options.unconfirmed_blocks,
         report_progress,
     };
     let settings = NodeSettings {
@@ -202,18 +202,21 @@ fn check_disputed_transactions(
     decision: Option<UnconfirmedBlocks>,
 ) -> Result<Vec<String>> {
     let transactions = &chain.disputed_transactions;
-    let outcome = match decision {
-        None if !transactions.is_empty() => bail!(
-            "no confirmation covers the last blocks, and the complete logs of validators have too little stake to exclude \
-             that other blocks were confirmed instead:\n  {}\nadd the sources of validators with over 1/3 of the stake; \
-             otherwise pass `--unconfirmed-blocks keep` if a client saw one of these confirmed, or `--unconfirmed-blocks \
-             drop` if one was reported as cancelled or expired",
-            transactions.join("\n  ")
-        ),
-        Some(UnconfirmedBlocks::Drop) => "dropped, although it may be confirmed",
-        _ => "kept, although a lost block may have cancelled it",
+    ensure!(
+        decision.is_some() || transactions.is_empty(),
+        "no confirmation covers the last blocks, and the complete, current logs of validators have too little stake to \
+         exclude that other blocks were confirmed instead:\n  {}\nadd the final disks of validators with over 1/3 of the \
+         stake, and no old copies; otherwise pass `--unconfirmed-blocks keep` if a client saw one of these confirmed, \
+         `--unconfirmed-blocks drop` if one was reported as cancelled or expired, or, if both happened, \
+         `--unconfirmed-blocks keep-through=HEIGHT` with the highest height that a client saw confirmed",
+        Vec::from_iter(transactions.iter().map(|(_, transaction)| transaction.as_str())).join("\n  ")
+    );
+    let describe_outcome = |(height, transaction): &(u64, String)| match *height <= chain.state.header.height
+    {
+        true => format!("{transaction} is kept, although a lost block may have cancelled it"),
+        false => format!("{transaction} is dropped, although it may be confirmed"),
     };
-    Ok(transactions.iter().map(|transaction| format!("{transaction} is {outcome}")).collect())
+    Ok(transactions.iter().map(describe_outcome).collect())
 }
 
 /// The genesis of `--supersede`, and its `predecessor`.

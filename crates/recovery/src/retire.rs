@@ -223,7 +223,7 @@ fn verify_successor(
         tip_id: Some(predecessor.block_id),
         kept_id: None,
         approved_rules_version: Some(u8::MAX),
-        drops_unconfirmed_blocks: false,
+        unconfirmed_blocks: None,
         report_progress,
     };
     let index = &Index::create(create_work_directory(&archive_directory)?, predecessor.chain_id)?;

@@ -41,20 +41,21 @@ pub(crate) struct Successor {
 }
 
 impl Successor {
-    /// Fails unless over half of the undestroyed stake of each retired set is kept, or all of the set is destroyed.
+    /// Fails unless over half of the stake of each retired set is kept, or all of it that is not destroyed.
     pub fn check_majorities(&self) -> Result<()> {
         for quorum in self.genesis.predecessor.iter().flat_map(|predecessor| &predecessor.retirement_quorums)
         {
             let members = list_undestroyed_members(&self.genesis, quorum);
-            let total_stake = StakedKey::sum_stakes(members.iter().copied());
+            let total_stake = StakedKey::sum_stakes(&quorum.members);
+            let undestroyed_stake = StakedKey::sum_stakes(members.iter().copied());
             let kept_stake = StakedKey::sum_stakes(
                 members.into_iter().filter(|member| !self.dropped_keys.contains(&member.key)),
             );
             ensure!(
-                kept_stake > total_stake / 2 || total_stake == 0,
-                "--drop leaves {kept_stake} of the {total_stake} stake of a validator set of chain {} that is not destroyed, \
-                 expected over half, because the dropped validators could start another successor; reach more of them, or \
-                 name those of whose keys no copy exists with --destroyed",
+                kept_stake > total_stake / 2 || kept_stake == undestroyed_stake,
+                "--drop leaves {kept_stake} of the {total_stake} stake of a validator set of chain {}, expected over half, or \
+                 all {undestroyed_stake} that is not destroyed, because the others may have started another successor; reach \
+                 the dropped validators, or name those of whose keys no copy exists with --destroyed",
                 quorum.chain_id
             );
         }
@@ -253,7 +254,7 @@ mod tests {
                     let (kept_stake, undestroyed_stake) =
                         (sum_stakes(!dropped & !destroyed), sum_stakes(!destroyed));
                     assert_eq!(successor.check_majorities().is_ok(), kept_stake >= stake);
-                    assert_eq!(kept_stake >= stake, kept_stake > sum_stakes(dropped));
+                    assert_eq!(kept_stake >= stake, dropped == 0 || 2 * kept_stake > sum_stakes(ALL));
                     assert!(!uses_set || stake >= kept_stake.min(2 * undestroyed_stake / 3 + 1));
                     assert!(
                         3 * (stake + sum_stakes(destroyed)) >= sum_stakes(ALL),
@@ -265,11 +266,22 @@ mod tests {
             for (left, right) in
                 thresholds.iter().flat_map(|left| thresholds.iter().map(move |right| (left, right)))
             {
-                let alive = !left.0 & !right.0;
+                // The keys that only `right` declares may have signed for `left` before their destruction.
                 let starts_both = |signers: u8| {
-                    sum_stakes(alive & signers) >= left.1 && sum_stakes(alive & !signers) >= right.1
+                    let has_surviving_signer = ALL & signers & !left.0 & !right.0 != 0;
+                    has_surviving_signer
+                        && sum_stakes(signers & !left.0) >= left.1
+                        && sum_stakes(!signers & !left.0 & !right.0) >= right.1
                 };
                 assert!(!(0..=ALL).any(starts_both), "stakes {stakes:?}: {left:?} and {right:?} both start");
+                let alive = !left.0 & !right.0;
+                let splits_survivors = |signers: u8| {
+                    sum_stakes(alive & signers) >= left.1 && sum_stakes(alive & !signers) >= right.1
+                };
+                assert!(
+                    !(0..=ALL).any(splits_survivors),
+                    "stakes {stakes:?}: {left:?} and {right:?} share no key"
+                );
             }
         }
     }

@@ -19,6 +19,8 @@ pub enum UnconfirmedBlocks {
     Keep,
     /// Their transactions never apply, even those that a client saw confirmed.
     Drop,
+    /// The blocks up to this height are kept, and the later ones are dropped.
+    KeepThrough(u64),
 }
 
 impl std::str::FromStr for UnconfirmedBlocks {
@@ -28,7 +30,9 @@ impl std::str::FromStr for UnconfirmedBlocks {
         match text {
             "keep" => Ok(Self::Keep),
             "drop" => Ok(Self::Drop),
-            _ => Err("expected keep or drop"),
+            _ => (text.strip_prefix("keep-through=").and_then(|height| height.parse().ok()))
+                .map(Self::KeepThrough)
+                .ok_or("expected keep, drop or keep-through=HEIGHT"),
         }
     }
 }
@@ -70,14 +74,17 @@ pub(crate) fn find_last_confirmed_block(index: &Index) -> Result<Position> {
 ///
 /// A quorum voted for each confirmed block, and each voter logged a certificate of that block or of a descendant. So
 /// complete logs with over 1/3 of the stake of each of `sets` have such a certificate, if their sources are truthful.
+/// A log that ends before `confirmed_slot` may be an old copy of a disk whose validator voted later, so it does not count.
 pub(crate) fn excludes_conflict(
     sources: &[Source],
     verifier: &EvidenceVerifier,
     sets: &[ValidatorSet],
+    confirmed_slot: Slot,
     certified_slot: Slot,
 ) -> bool {
     let get_key = |source: &Source| {
         let is_usable = source.incompleteness.is_none()
+            && source.get_last_slot() >= confirmed_slot
             && source.certified.is_none_or(|(slot, _)| slot <= certified_slot);
         // A later set may have given the id to another key.
         let member = verifier.get_set(source.last_ack?.slot).members.get(source.owner?.to_index())?;
@@ -90,8 +97,8 @@ pub(crate) fn excludes_conflict(
     })
 }
 
-/// Describes each entry of the linked chain's blocks above `confirmed_height`.
-pub(crate) fn describe_transactions(index: &Index, confirmed_height: u64) -> Result<Vec<String>> {
+/// Describes each entry of the linked chain's blocks above `confirmed_height`, and pairs it with its height.
+pub(crate) fn describe_transactions(index: &Index, confirmed_height: u64) -> Result<Vec<(u64, String)>> {
     let mut lines = Vec::new();
     for height in confirmed_height + 1.. {
         let Some(entry) = index.chain.get(height)? else { break };
@@ -99,7 +106,7 @@ pub(crate) fn describe_transactions(index: &Index, confirmed_height: u64) -> Res
             continue;
         }
         let block = index.read_block(&entry.header)?.context("a replayable block has no payload")?;
-        lines.extend(block.iter_entries().map(|bytes| match Transaction::decode(bytes) {
+        let descriptions = block.iter_entries().map(|bytes| match Transaction::decode(bytes) {
             Ok(transaction) => format!(
                 "height {height}: transaction {} of wallet {} with nonce {}",
                 transaction.compute_id(&index.chain_id),
@@ -107,7 +114,8 @@ pub(crate) fn describe_transactions(index: &Index, confirmed_height: u64) -> Res
                 transaction.body.envelope.nonce
             ),
             Err(_) => format!("height {height}: an entry that is not a wallet's transaction"),
-        }));
+        });
+        lines.extend(descriptions.map(|description| (height, description)));
     }
     Ok(lines)
 }

@@ -221,19 +221,21 @@ pub fn list_undestroyed_members<'a>(genesis: &Genesis, quorum: &'a RetirementQuo
 }
 
 /// Returns the stake of `quorum` that must sign statements: over 2/3 of the undestroyed stake, or all that is kept if
-/// that is less, and always over half. `docs/recovery.md` has the proof.
+/// that is less. It is always over half of the total stake, or all that is undestroyed, because the destroyed keys may
+/// have signed for another successor. `docs/recovery.md` has the proof.
 ///
 /// `required_stake` does not suffice: it includes the destroyed stake, which would count for every successor.
 pub fn compute_statement_stake(genesis: &Genesis, quorum: &RetirementQuorum) -> u64 {
     let members = list_undestroyed_members(genesis, quorum);
     let undestroyed_stake = StakedKey::sum_stakes(members.iter().copied());
-    let destroyed_stake = StakedKey::sum_stakes(&quorum.members) - undestroyed_stake;
+    let total_stake = StakedKey::sum_stakes(&quorum.members);
+    let destroyed_stake = total_stake - undestroyed_stake;
     let is_validator =
         |member: &&StakedKey| genesis.validators.iter().any(|validator| validator.key == member.key);
     // The second term is a lower bound for the kept members of a set that the successor does not start with.
     let kept_stake = StakedKey::sum_stakes(members.into_iter().filter(is_validator))
         .max(quorum.required_stake.saturating_sub(destroyed_stake));
-    let stake = kept_stake.min(undestroyed_stake.saturating_mul(2) / 3 + 1).max(undestroyed_stake / 2 + 1);
+    let stake = kept_stake.min(undestroyed_stake.saturating_mul(2) / 3 + 1).max(total_stake / 2 + 1);
     stake.min(undestroyed_stake)
 }
 

@@ -33,8 +33,7 @@ enum Step {
         /// Reverts the payments that this validator holds and the successor lacks. Pass the height that the refusal names.
         #[arg(long, value_name = "HEIGHT")]
         discard_height: Option<u64>,
-        /// Confirms the successor's claim that no copy of these validators' keys exists, and that they have signed for
-        /// no successor that it does not supersede.
+        /// Confirms the successor's claim that no copy of these validators' keys exists.
         #[arg(long, value_name = "ID", value_delimiter = ',')]
         destroyed: Vec<ValidatorId>,
         /// The public keys of the surviving gateways, archives and auditors. The default is the configuration's
@@ -69,11 +68,11 @@ struct SuccessorArguments {
     /// The successor's name. The default is the predecessor's.
     #[arg(long)]
     name: Option<String>,
-    /// Omits these unreachable validators. Over half of the stake that is not destroyed must remain.
+    /// Omits these unreachable validators. Over half of the total stake must remain.
     #[arg(long = "drop", value_name = "ID", value_delimiter = ',')]
     dropped: Vec<ValidatorId>,
-    /// Omits these validators, and does not count their stake. If a copy of one's key exists, or it has signed for a
-    /// successor that this one does not supersede, two chains can finalize.
+    /// Omits these validators, of whose keys no copy exists. If one does, two chains can finalize. If half of the stake
+    /// or less remains, all of it must retire.
     #[arg(long, value_name = "ID", value_delimiter = ',')]
     destroyed: Vec<ValidatorId>,
     /// Starts with the validator set that the predecessor had scheduled, instead of cancelling it.
@@ -89,7 +88,7 @@ struct SuccessorArguments {
     #[arg(long, value_name = "HEIGHT")]
     discard_height: Option<u64>,
     /// Keeps or drops the last blocks if they may conflict with lost confirmed ones. The refusal lists their transactions.
-    #[arg(long, value_name = "keep|drop")]
+    #[arg(long, value_name = "keep|drop|keep-through=HEIGHT")]
     unconfirmed_blocks: Option<UnconfirmedBlocks>,
     /// Selects one of several conflicting forks. Pass an id that the refusal names.
     #[arg(long, value_name = "ID")]

@@ -76,7 +76,9 @@ fn an_older_source_does_not_answer_for_a_truncated_log() {
     let later = network.bind_owner(network.write_source(&chain[..15]), 0);
     network.assert_loses(&[&truncated, &later], &chain[..15], "last synced records are unreadable");
     let complete = network.bind_owner(network.write_source(&chain), 1);
-    network.assert_recovers(&[&truncated, &later, &complete], &chain);
+    network.assert_loses(&[&truncated, &later, &complete], &chain, "last synced records are unreadable");
+    let current = network.bind_owner(network.write_source(&chain), 0);
+    network.assert_recovers(&[&truncated, &current, &complete], &chain);
     let longer_chain = network.extend_chain(&chain, 100);
     network.assert_recovers(&[&truncated, &network.write_source(&longer_chain)], &longer_chain);
 
@@ -120,6 +122,7 @@ fn unconfirmed_transactions_need_a_decision_unless_over_a_third_of_the_stake_has
     assert_tip(&build_default_options(&network, &[&leader, &second, &third]), &chain);
     for other in [
         write_disk(&chain, 0),
+        write_disk(&confirmed[..8], 2),
         write_archive_source(&network, &confirmed, false),
         network.bind_owner(network.write_truncated_source(&confirmed, 5), 2),
     ] {
@@ -145,6 +148,43 @@ fn unconfirmed_transactions_need_a_decision_unless_over_a_third_of_the_stake_has
     let options = build_retirement_options(&options.output_directory);
     assert_refused(network.retire_disk(&leader, &options), "--discard-height 10");
     network.retire_disk(&second, &options).unwrap();
+}
+
+/// The copy equals the final disk of a validator that stopped at that block.
+#[test]
+#[should_panic(expected = "the copy has removed the refusal")]
+fn known_issue_a_disk_copy_that_ends_at_the_last_confirmed_block_counts_as_final() {
+    let network = Network::new(4);
+    let confirmed = network.extend_chain(&[], 9);
+    let leader = network.bind_owner(network.write_source(&network.append_block(&confirmed, true, |_| ())), 0);
+    let copy = network.bind_owner(network.write_source(&confirmed), 1);
+    let result = run_recovery(&build_default_options(&network, &[&leader, &copy]));
+    assert!(result.is_err(), "the copy has removed the refusal");
+}
+
+#[test]
+fn keep_through_keeps_only_the_unconfirmed_blocks_up_to_its_height() {
+    let network = Network::new(4);
+    let (chain, _) = append_opening_block(&network, &network.extend_chain(&[], 9));
+    let chain = network.append_block(&chain, true, |_| ());
+    let leader = network.write_acking_source(&chain, &chain[10]);
+    let build_options = |height: usize| RecoveryOptions {
+        unconfirmed_blocks: Some(format!("keep-through={height}").parse().unwrap()),
+        ..network.build_options(&[&leader])
+    };
+    for height in [8, 12] {
+        assert_refused(run_recovery(&build_options(height)), "expected 9 to 11");
+    }
+    for (height, expected_counts) in [(9, [0, 4]), (10, [1, 3]), (11, [4, 0])] {
+        let options = build_options(height);
+        let losses = assert_tip(&options, &chain[..height]).losses;
+        let count_losses = |outcome| losses.iter().filter(|loss| loss.contains(outcome)).count();
+        assert_eq!(["is kept", "is dropped"].map(count_losses), expected_counts);
+        let options = build_retirement_options(&options.output_directory);
+        let discarded_height = (height < 11).then_some(11);
+        assert_eq!(network.retire_disk(&leader, &options).is_ok(), discarded_height.is_none());
+        network.retire_disk(&leader, &RetirementOptions { discarded_height, ..options }).unwrap();
+    }
 }
 
 #[test]
@@ -216,7 +256,8 @@ fn random_old_damaged_and_forked_sources_lose_no_block_silently_and_pass_step_3(
             usize::from(hash.0[0]) % limit
         };
         // A successor must reach `min_height`: a source holds that block, or has lost it from a truncated log.
-        let (mut disks, mut archives, mut min_height, mut complete_count) = (Vec::new(), Vec::new(), 0, 0);
+        let (mut disks, mut archives, mut min_height) = (Vec::new(), Vec::new(), 0);
+        let (mut complete_heights, mut confirmed_height) = (Vec::new(), 0);
         let mut is_intact = true;
         for id in 0..=choose_below(3) as u16 {
             let (height, kind) = (7 + choose_below(chain.len() - 6), choose_below(6));
@@ -233,10 +274,16 @@ fn random_old_damaged_and_forked_sources_lose_no_block_silently_and_pass_step_3(
                 3 => disks.push(network.bind_owner(network.write_truncated_source(&blocks, height - 1), id)),
                 _ => archives.push(write_archive_source(&network, &blocks, kind == 5)),
             }
-            min_height = min_height.max(if kind == 2 { common.len() } else { height });
-            complete_count += usize::from(kind < 3);
+            let height = if kind == 2 { common.len() } else { height };
+            let unconfirmed_count = blocks.iter().filter(|block| block.confirmation.is_none()).count();
+            min_height = min_height.max(height);
+            confirmed_height =
+                confirmed_height.max(height - unconfirmed_count - usize::from([3, 5].contains(&kind)));
+            complete_heights.extend((kind < 3).then_some(height));
             is_intact &= ![3, 5].contains(&kind);
         }
+        // A log that ends earlier may be an old copy.
+        let complete_count = complete_heights.iter().filter(|height| **height >= confirmed_height).count();
         let options = build_default_options(&network, &Vec::from_iter(disks.iter().chain(&archives)));
         let result = run_recovery(&options);
         println!(

@@ -57,7 +57,7 @@ fn a_released_successor_of_a_minority_starts_only_with_a_dropped_validators_stat
     let (_temporary, directory) = &unpack_fixture();
     let successor = NetworkDirectory::new(directory.get_path().join("minority"));
     let (path, genesis) = (successor.get_genesis_path(), successor.read_genesis().unwrap());
-    assert_refused(check_statements(&path, &genesis), "expected at least 2001");
+    assert_refused(check_statements(&path, &genesis), "expected at least 2501");
     assert_refused(retire_validator(directory, 2, "minority").map(drop), "--supersede");
     retire_validator(directory, 3, "minority").unwrap();
     check_statements(&path, &genesis).unwrap();

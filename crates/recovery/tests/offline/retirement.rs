@@ -185,7 +185,7 @@ fn a_destroyed_key_counts_for_neither_of_two_partitions() {
     let write_successor = |dropped| {
         disaster.write_successor(dropped, |options| options.membership.destroyed = destroyed.clone())
     };
-    assert_refused(write_successor(&[2, 3]), "leaves 2000 of the 4000 stake");
+    assert_refused(write_successor(&[2, 3]), "leaves 2000 of the 5000 stake");
     let successor = write_successor(&[3]).unwrap();
     let options = RetirementOptions { destroyed: destroyed.clone(), ..build_options(&successor) };
     // Even a statement of the declared key does not count.
@@ -195,6 +195,42 @@ fn a_destroyed_key_counts_for_neither_of_two_partitions() {
     assert_refused(initialize_validator(&successor, 0), "stake 2000 has retired");
     retire_predecessor(&disaster.load_config(2), &options, &|_| ()).unwrap();
     initialize_validator(&successor, 0).unwrap();
+}
+
+#[test]
+fn keys_that_are_destroyed_after_their_statements_start_no_second_successor() {
+    let disaster = Disaster::new();
+    let first = disaster.write_successor(&[3, 4], |_| ()).unwrap();
+    (0..3).for_each(|index| drop(disaster.retire_validator(index, &first).unwrap()));
+    initialize_validator(&first, 0).unwrap();
+    let write_successor = |dropped| {
+        disaster.write_successor(dropped, |options| options.membership.destroyed = list_ids(&[1, 2]))
+    };
+    assert_refused(write_successor(&[0]), "expected over half, or all 3000 that is not destroyed");
+    let second = write_successor(&[]).unwrap();
+    let options = RetirementOptions { destroyed: list_ids(&[1, 2]), ..build_options(&second) };
+    for index in [3, 4] {
+        retire_predecessor(&disaster.load_config(index), &options, &|_| ()).unwrap();
+    }
+    assert_refused(retire_predecessor(&disaster.load_config(0), &options, &|_| ()), "--supersede");
+    assert_refused(initialize_validator(&second, 1), "stake 2000 has retired");
+}
+
+/// The first successor may have added validators before its signers were destroyed, and then still finalizes.
+#[test]
+#[should_panic(expected = "two successors have started")]
+fn known_issue_a_successor_whose_signers_are_all_destroyed_excludes_no_other() {
+    let (disaster, destroyed) = (Disaster::new(), list_ids(&[0, 1, 2]));
+    let first = disaster.write_successor(&[3, 4], |_| ()).unwrap();
+    (0..3).for_each(|index| drop(disaster.retire_validator(index, &first).unwrap()));
+    initialize_validator(&first, 0).unwrap();
+    let second =
+        disaster.write_successor(&[], |options| options.membership.destroyed = destroyed.clone()).unwrap();
+    let options = RetirementOptions { destroyed, ..build_options(&second) };
+    for index in [3, 4] {
+        retire_predecessor(&disaster.load_config(index), &options, &|_| ()).unwrap();
+    }
+    assert!(initialize_validator(&second, 0).is_err(), "two successors have started");
 }
 
 #[test]
