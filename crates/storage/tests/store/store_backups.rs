@@ -99,3 +99,35 @@ fn known_issue_a_new_gateway_serves_no_block_above_the_last_checkpoint_of_a_back
     let error = reader.stepped.store.read_block(4_800).err();
     assert!(error.is_none(), "the backup's block 4800 is not served: {error:?}");
 }
+
+#[test]
+#[should_panic(expected = "the writer has not rebuilt the lost index")]
+fn known_issue_a_writer_does_not_rebuild_a_lost_index_whose_pages_it_has_cached() {
+    let (model, objects) = (ChainModel::new(30, 3), MemoryObjects::new(0));
+    SteppedNode::start_writer(&model, objects.build_config(5)).finalize_to(&model, 20).seal_and_merge();
+    let config = StoreConfig { history_store: Some(objects.build_config(5)), ..build_config() };
+    let (writer, id) = (SteppedNode::start(&model, 20, config), mesa_types::TransactionId([7; 32]));
+    writer.seal_and_merge();
+    writer.stepped.store.find_transaction(&id).unwrap();
+    objects.remove_objects("index").unwrap();
+    _ = writer.stepped.store.find_transaction(&id);
+    writer.seal_and_merge();
+
+    let reader = SteppedNode::start_reader(&model, &objects, 20);
+    reader.stepped.run_sealing().unwrap();
+    let error = reader.stepped.store.find_transaction(&id).err();
+    assert!(error.is_none(), "the writer has not rebuilt the lost index: {error:?}");
+}
+
+#[test]
+#[should_panic(expected = "the writer has pruned blocks that the store has lost")]
+fn known_issue_a_writer_prunes_blocks_that_the_store_loses_soon_after_their_read_back() {
+    let (model, objects) = (ChainModel::new(110, 3), MemoryObjects::new(0));
+    let writer = SteppedNode::start_validator(&model, &objects, true);
+    writer.finalize_to(&model, 100).stepped.run_sealing().unwrap();
+    objects.remove_objects("blocks").unwrap();
+    advance_clock(std::time::Duration::from_secs(4));
+    writer.stepped.store.prune_history().unwrap();
+    let gaps = writer.stepped.store.list_history_gaps();
+    assert!(gaps.is_empty(), "the writer has pruned blocks that the store has lost: {gaps:?}");
+}
