@@ -8,7 +8,6 @@ use mesa_storage::read_set_proofs;
 use mesa_testnet::{PortReservation, spawn_child};
 use mesa_types::ValidatorSet;
 use mesa_validator::Config;
-use mesa_validator::admin::AdminRequest;
 
 use super::*;
 
@@ -205,8 +204,11 @@ fn an_empty_validator_replays_no_block_that_only_retired_keys_have_confirmed() {
 }
 
 /// The executors stop below the new set, so its first blocks are certified while the preceding ones are unconfirmed.
+#[cfg(feature = "fault-injection")]
 #[test]
 fn a_returning_validator_with_the_new_trusted_set_votes_for_the_last_blocks_of_the_old_one() {
+    use mesa_validator::admin::AdminRequest;
+
     let parameters = ChainParameters { epoch_length_windows: Some(16), ..Default::default() };
     let layout = TestNetwork { parameters, tuning: build_tuning(), ..TestNetwork::new_local(4) };
     let cluster = &mut LocalCluster::start(PROGRAM, layout).unwrap();
