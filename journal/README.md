@@ -18,6 +18,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [The load generator](load-generator.md)
 - [Priorities and hand-overs of the signature checks](thread-wake-ups.md)
 - [The figures of version 0.3.0](figures-of-0.3.0.md)
+- [What the fixes after 0.4.0 cost](cost-of-the-bug-fixes.md)
 
 ## Consensus
 
