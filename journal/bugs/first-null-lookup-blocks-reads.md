@@ -6,8 +6,10 @@
 
 **Cause.** The first null loads the ids from before the start. It read them serially from the history store, and further lookups waited for it on read threads.
 
-**Fix.** The load runs on a thread of its own, ends at the first block that is not on the disk or after 256 MiB, and lookups await it without a thread. Answering before it ends would leave those nulls unchecked.
+**Fix.** The load runs on a thread of its own, and lookups await it without a thread. Answering before it ends would leave those nulls unchecked.
 
-**Cost.** A null is no longer compared with earlier ids that only the history store has.
+**Failed attempt.** The load also ended at the first block that was not on the disk, or after 256 MiB. A model tester of gateways showed by reading that this weakened the check, and that a read error then ended the load for good. It is undone.
 
-**Tests.** `first_null_lookup_reads_no_block_from_the_store`.
+**Open.** The first nulls still wait for the serial load. Concurrent reads were not tried.
+
+**Tests.** `first_null_lookup_loads_the_stored_ids_on_no_read_thread`.

@@ -338,7 +338,7 @@ impl Route<'_> {
             GetGenesisBalance::NAME => self.read_on_thread::<GetGenesisBalance>(read_history).await,
             GetTransaction::NAME => {
                 let (method, commitment) = self.prepare_read::<GetTransaction>().await?;
-                Box::pin(prepare_lookup(backend, client, method.id)).await?;
+                Box::pin(prepare_lookup(backend, client, method.id, commitment)).await?;
                 self.run_prepared_read((method, commitment), read_history).await
             }
             GetTransactionByNonce::NAME => self.read_on_thread::<GetTransactionByNonce>(read_history).await,
@@ -357,7 +357,7 @@ impl Route<'_> {
             GetRawBlocks::NAME => self.read_on_thread::<GetRawBlocks>(read_history).await,
             GetReceiptProof::NAME => {
                 let (method, commitment) = self.prepare_read::<GetReceiptProof>().await?;
-                Box::pin(prepare_lookup(backend, client, method.id)).await?;
+                Box::pin(prepare_lookup(backend, client, method.id, commitment)).await?;
                 self.run_prepared_read((method, commitment), read_history).await
             }
             GetValidators::NAME => self.read_on_thread::<GetValidators>(read_state).await,

@@ -25,8 +25,6 @@ use crate::state::{read_state, resolve_page_size};
 
 /// A page ends once the old blocks that are hashed for it have this many receipts.
 pub(crate) const PAGE_HASHED_RECEIPT_TARGET: usize = 1 << 20;
-/// The load of earlier ids ends after this many bytes of receipts.
-const EARLIER_RECEIPT_BYTE_TARGET: usize = 256 << 20;
 
 /// A read of the chain up to the block `context`.
 pub(crate) trait HistoryRead: ReadMethod {
@@ -124,8 +122,7 @@ pub(crate) fn find_transaction(
         let message = format!("the history lacks heights {gap:?}, which may hold transaction {id}");
         return Err(RpcError::new(ErrorCode::HistoryUnavailable, message));
     }
-    let is_indexed = record.is_some();
-    let is_of_this_chain = is_pending || is_indexed;
+    let is_of_this_chain = is_pending || record.is_some();
     match record.filter(|record| record.block.height <= context.height) {
         Some(record) if record.get_receipt().get_id() != id => {
             Err(backend.report_contradiction(format!("the lookup of {id} returned another transaction")))
@@ -136,9 +133,7 @@ pub(crate) fn find_transaction(
             if !is_of_this_chain {
                 check_not_restored(backend)?;
             }
-            if !is_indexed {
-                load_earlier_ids(backend)?;
-            }
+            load_earlier_ids(backend)?;
             backend.reference.check_not_executed(context.height, &id.0).map(|()| None)
         }
     }
@@ -149,8 +144,13 @@ pub(crate) async fn prepare_lookup(
     backend: &Arc<Backend>,
     client: &Arc<ClientConnection>,
     id: TransactionId,
+    commitment: mesa_api::Commitment,
 ) -> RpcResult<()> {
-    let is_absent = move |backend: &Backend| Ok(matches!(backend.store.find_transaction(&id), Ok(None)));
+    let is_absent = move |backend: &Backend| {
+        let height = backend.store.get_position(to_level(commitment)).height;
+        let lookup = backend.store.find_transaction(&id);
+        Ok(lookup.is_ok_and(|record| record.is_none_or(|record| record.block.height > height)))
+    };
     if !backend.earlier_id_load.initialized() && backend.run_read(client, is_absent).await? {
         let job_backend = backend.clone();
         let load_ids = async || {
@@ -162,21 +162,15 @@ pub(crate) async fn prepare_lookup(
     Ok(())
 }
 
-/// Gives the reference the ids that executed before the start. It reads them from the local blocks, without any index.
+/// Gives the reference the ids that consumed a nonce before the start. It reads them without any index.
 fn load_earlier_ids(backend: &Backend) -> RpcResult<()> {
-    let mut byte_count = 0;
     backend.reference.load_earlier_ids(|height| {
-        if byte_count >= EARLIER_RECEIPT_BYTE_TARGET || !backend.store.has_local_block(height) {
-            return Ok(None);
-        }
         let stored =
             backend.store.read_receipts(height).map_err(|error| backend.convert_storage_error(error))?;
-        Ok(stored.map(|(_, receipts)| {
-            byte_count += receipts.as_bytes().len();
-            let entry_receipts = receipts.iter().take(receipts.len().saturating_sub(1));
-            let executed = entry_receipts.filter(|receipt| !receipt.get_code().is_rejection());
-            executed.map(|receipt| receipt.get_id().0).collect()
-        }))
+        let entry_receipts =
+            stored.iter().flat_map(|(_, receipts)| receipts.iter().take(receipts.len().saturating_sub(1)));
+        let executed = entry_receipts.filter(|receipt| !receipt.get_code().is_rejection());
+        Ok(executed.map(|receipt| receipt.get_id().0).collect())
     })
 }
 

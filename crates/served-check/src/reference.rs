@@ -426,16 +426,14 @@ impl Reference {
         })
     }
 
-    /// Adds the ids that executed shortly before the first head, once. `read_ids` returns those at a height, or `None`
-    /// to end the load.
+    /// Adds the ids that executed shortly before the first head, once. `read_ids` returns those at a height.
     pub fn load_earlier_ids(
         &self,
-        mut read_ids: impl FnMut(u64) -> Result<Option<Vec<Hash>>, RpcError>,
+        read_ids: impl Fn(u64) -> Result<Vec<Hash>, RpcError>,
     ) -> Result<(), RpcError> {
         let (mut unloaded_height, mut id_count) = (self.unloaded_height.lock(), 0);
         for height in (1..=*unloaded_height).rev().take(MAX_EARLIER_BLOCKS) {
-            let Some(ids) = read_ids(height)? else { break };
-            let id_hashes = Vec::from_iter(ids.iter().map(|id| self.hasher.hash_one(id)));
+            let id_hashes = Vec::from_iter(read_ids(height)?.iter().map(|id| self.hasher.hash_one(id)));
             id_count += id_hashes.len();
             self.base.write().insert_id_hashes(id_hashes);
             if id_count >= EARLIER_ID_TARGET {

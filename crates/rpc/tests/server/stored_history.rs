@@ -92,7 +92,7 @@ async fn build_pruned_chain(directory: &tempfile::TempDir) -> (Fixture, Arc<Slow
 }
 
 #[tokio::test]
-async fn first_null_lookup_reads_no_block_from_the_store() {
+async fn first_null_lookup_loads_the_stored_ids_on_no_read_thread() {
     let directory = tempfile::tempdir().unwrap();
     let (fixture, objects) = build_pruned_chain(&directory).await;
     let (chain, local_payment) = (&fixture.chain, fixture.sign_transfer(2, 0, 1));
@@ -105,10 +105,18 @@ async fn first_null_lookup_reads_no_block_from_the_store() {
         json!({ "id": fixture.compute_key(&fixture.sign_transfer(3, 0, 1)).id, "commitment": "confirmed" });
     let response = fixture.call_json("getTransaction", params).await;
     assert_eq!(response["result"].get("value"), Some(&Value::Null), "{response}");
-    let block_read_count = objects.reads.lock().iter().filter(|(name, _)| name.starts_with("blocks")).count();
-    assert!(block_read_count < PAYMENT_COUNT as usize, "{block_read_count} pages of blocks were read");
+    let is_blocking = |(name, thread_name): &&(String, Option<String>)| {
+        name.starts_with("blocks") && thread_name.as_ref().is_some_and(|name| name.starts_with("rpc"))
+    };
+    let block_read_count = objects.reads.lock().iter().filter(is_blocking).count();
+    assert!(
+        block_read_count < PAYMENT_COUNT as usize,
+        "read threads read {block_read_count} pages of blocks"
+    );
     let height = chain.store.get_position(ReadLevel::Confirmed).height;
-    assert!(reference.check_not_executed(height, &fixture.compute_key(&local_payment).id.0).is_err());
+    for payment in [local_payment, fixture.sign_transfer(1, 0, 1)] {
+        assert!(reference.check_not_executed(height, &fixture.compute_key(&payment).id.0).is_err());
+    }
 }
 
 #[tokio::test]
