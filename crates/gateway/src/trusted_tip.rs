@@ -87,7 +87,7 @@ impl TipFinder {
     /// Returns the latest set that may have started on the validators' chain. `slot` is that of the own chain.
     pub fn find_current_committee(&self, slot: Slot) -> Arc<Committee> {
         match &self.report {
-            Some(report) => get_current_committee(&report.sets, None, report.slot),
+            Some(report) => get_current_committee(&report.sets, self.trusted_set, report.slot),
             None => get_current_committee(&self.stored_sets.history, self.trusted_set, slot),
         }
     }
