@@ -505,7 +505,8 @@ impl<'a> Payout<'a> {
             totals,
             progress: start_progress_bar("Paying", transfers.len()),
         };
-        rounds.pay_transfers(transfers, checkpoint.nonce).await?;
+        let result = rounds.pay_transfers(transfers, checkpoint.nonce).await;
+        result.and(state.remove_repeated_by_rows(wallet.get_id(), journal.get_state()))?;
         if let Some(slot) = find_last_paid_slot(journal.get_state()) {
             state.write_last_slot(wallet.get_id(), slot);
             let options = ReadOptions::from(self.sender.commitment).with_min_slot(slot);

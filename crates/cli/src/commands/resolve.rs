@@ -76,10 +76,17 @@ impl Report {
         };
         if receipt.id == self.id {
             directory.remove_repeated(&attempt.transaction, Some(slot));
-        } else if receipt.code == Code::Applied
-            && directory.is_repeated_by(&attempt.transaction, receipt.id, slot)?
-        {
-            self.status = get_receipt_status(receipt);
+        } else if receipt.code == Code::Applied {
+            if directory.is_repeated_by(&attempt.transaction, receipt.id, slot)? {
+                self.status = get_receipt_status(receipt);
+            } else {
+                // A repetition removes this journal before its own.
+                anyhow::ensure!(
+                    journal.get_path().try_exists()?,
+                    "another command has repeated transaction {} and reports its outcome; do not pay again",
+                    self.id
+                );
+            }
         }
         Ok(())
     }

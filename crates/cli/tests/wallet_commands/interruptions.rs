@@ -1,7 +1,9 @@
 //! An interrupted payment reaches a definite end, and equal payments stay distinct.
 
 use std::io::{BufRead, BufReader};
+use std::path::PathBuf;
 use std::process::Stdio;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde_json::{Value, json};
@@ -105,6 +107,38 @@ fn cancelled_transfer_is_not_resolved_after_its_repetition() {
     shell.run_text(TRANSFER);
     assert_eq!(shell.run_json("resolve --key alice"), json!([]));
     assert_eq!(shell.read_balance("bob", "EUR"), "1000005.00");
+}
+
+#[test]
+fn cancelled_transfer_is_not_resolved_after_a_payout_of_the_equal_row() {
+    for (amount, report_count) in [(100, 0), (101, 1)] {
+        let shell = Shell::start(1);
+        interrupt_command(&shell, "transfer --key alice --to bob --amount 100 --asset EUR --reference INV-1");
+        shell.write_file("rows.csv", &format!("wallet,amount,asset,reference\n2,{amount},EUR,INV-1\n"));
+        shell.run_text("payout rows.csv --key alice");
+        assert_eq!(shell.run_json("resolve --key alice").as_array().unwrap().len(), report_count);
+    }
+}
+
+#[test]
+fn resolve_permits_no_payment_if_a_repetition_ends_during_its_proof() {
+    static JOURNAL_PATH: OnceLock<PathBuf> = OnceLock::new();
+    let shell = Shell::start(1);
+    let draft = shell.run_json(&format!("{TRANSFER} --draft first.json --draft-expires-in 0s"));
+    let id = interrupt_command(&shell, "draft submit first.json");
+    while shell.run_json("balance bob")["accounts"][0]["slot"].as_u64() <= draft["expiry_slot"].as_u64() {}
+    shell.run_text(&format!("{TRANSFER} --state-dir other"));
+    let chain_id = shell.cluster.get_directory().read_genesis().unwrap().compute_chain_id();
+    let entries = std::fs::read_dir(shell.directory.path().join(format!("state/{chain_id}"))).unwrap();
+    let mut paths = entries.map(|entry| entry.unwrap().path());
+    JOURNAL_PATH.set(paths.find(|path| path.extension() == Some("pending".as_ref())).unwrap()).unwrap();
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    // A repetition with the same state directory would remove this journal, and then its own.
+    proxy.alter_values("getReceiptProof", |_| _ = std::fs::remove_file(JOURNAL_PATH.get().unwrap()));
+    shell.assert_failure(
+        &format!("resolve {id} --key alice --rpc {}", proxy.address),
+        "has repeated transaction",
+    );
 }
 
 #[test]

@@ -238,6 +238,26 @@ impl StateDirectory {
         }
     }
 
+    /// Like [`Self::remove_repeated`] for the rows of `payout`, which cancels interrupted commands before it signs.
+    pub fn remove_repeated_by_rows(&self, wallet: WalletId, payout: &JournalState) -> anyhow::Result<()> {
+        for (path, journal_state) in self.read_journals(&format!("{wallet}."), PENDING_EXTENSION)? {
+            let ([attempt], None) = (&journal_state.attempts[..], &journal_state.payout_id) else { continue };
+            let body = Transaction::decode(&attempt.transaction.bytes)?.body;
+            let is_repeated = |row: &&Attempt| {
+                row.may_have_applied() && row.transaction.envelope.nonce > body.envelope.nonce
+            };
+            if !attempt.may_have_applied()
+                && payout
+                    .list_equal_attempts(&clear_generated_fields(body.instruction))?
+                    .iter()
+                    .any(is_repeated)
+            {
+                mesa_files::remove_durably(&path)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Whether the journaled transaction `later_id`, which executed in `slot`, repeated the expired `transaction`.
     pub fn is_repeated_by(
         &self,
