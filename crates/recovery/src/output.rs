@@ -208,7 +208,8 @@ fn check_disputed_transactions(
          exclude that other blocks were confirmed instead:\n  {}\nadd the final disks of validators with over 1/3 of the \
          stake, and no old copies; otherwise pass `--unconfirmed-blocks keep` if a client saw one of these confirmed, \
          `--unconfirmed-blocks drop` if one was reported as cancelled or expired, or, if both happened, \
-         `--unconfirmed-blocks keep-through=HEIGHT` with the highest height that a client saw confirmed",
+         `--unconfirmed-blocks keep-through=HEIGHT` with the height listed above for the last transaction that was reported \
+         as confirmed",
         Vec::from_iter(transactions.iter().map(|(_, transaction)| transaction.as_str())).join("\n  ")
     );
     let describe_outcome = |(height, transaction): &(u64, String)| match *height <= chain.state.header.height

@@ -283,8 +283,7 @@ fn check_genesis(
         Vec::from_iter(predecessor.destroyed_keys.iter().filter_map(|key| latest.find_validator(key)));
     ensure!(
         declared.iter().all(|id| destroyed.contains(id)),
-        "the successor declares keys destroyed; if you know that no copy of them exists, and that they have signed for no \
-         successor that it does not supersede, pass --destroyed {}",
+        "the successor declares keys destroyed; if you know that no copy of them exists, pass --destroyed {}",
         Vec::from_iter(declared.iter().map(ValidatorId::to_string)).join(",")
     );
     let is_superseded = |quorum: &&RetirementQuorum| quorum.chain_id != predecessor.chain_id;

@@ -176,8 +176,7 @@ fn halted_validators_give_a_successor_with_the_right_result_of_the_vetoed_block(
             std::fs::read(&list_files(&network.get_data_path(index).join("log"), "segment")[0]).unwrap();
         log.windows(payment.0.len()).any(|window| window == payment.0)
     });
-    let arguments = format!("--unconfirmed-blocks keep {}", network.format_sources(0..2));
-    network.write_successor("next", &arguments).unwrap();
+    network.keep_unconfirmed_blocks("next", &network.format_sources(0..2));
     let mut successor = network.start_successor("next");
     successor.confirm_payments(0);
     assert_eq!(read_operator_balance(&successor), balance + u64::from(is_logged));

@@ -134,14 +134,13 @@ fn a_successor_keeps_every_payment_after_half_of_the_disks_are_lost() {
     assert_refused(network.retire_validator(1, "partial"), "--discard-height");
 
     // The log of validator 0 could be an old copy, so it does not decide on the last payments.
-    let arguments = format!("--unconfirmed-blocks keep {}", network.format_sources(0..4));
-    let report = network.write_successor("next", &arguments).unwrap();
+    let report = network.keep_unconfirmed_blocks("next", &network.format_sources(0..4));
     assert_eq!(report.missing_heights, []);
     for step in ["export --config c.toml 0.json", "apply --lost 1,2 0.json", "from-archive"] {
         assert_refused(network.try_command(&format!("recover {step}")), "`mesa recover successor` and");
     }
-    let reordered = format!("--skip-history --unconfirmed-blocks keep {}", network.format_sources([1, 0]));
-    assert_eq!(network.write_successor("reordered", &reordered).unwrap().chain_id, report.chain_id);
+    let reordered = format!("--skip-history {}", network.format_sources([1, 0]));
+    assert_eq!(network.keep_unconfirmed_blocks("reordered", &reordered).chain_id, report.chain_id);
     let config_path = std::path::Path::new("next/validator-0/config.toml");
     for index in 0..3 {
         network.retire_validator(index, "next").unwrap();

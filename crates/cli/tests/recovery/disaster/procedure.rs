@@ -48,6 +48,14 @@ impl PaymentCluster {
         self.try_command(&command).map(|text| serde_json::from_str(&text).unwrap())
     }
 
+    /// Like [`Self::write_successor`], and passes `--unconfirmed-blocks keep` only after a refusal that names it.
+    pub fn keep_unconfirmed_blocks(&self, output_directory: &str, arguments: &str) -> SuccessorReport {
+        self.write_successor(output_directory, arguments).unwrap_or_else(|message| {
+            assert!(message.contains("--unconfirmed-blocks keep"), "{message}");
+            self.write_successor(output_directory, &format!("--unconfirmed-blocks keep {arguments}")).unwrap()
+        })
+    }
+
     /// Like [`Self::write_successor`], after a refusal that contains `expected` and names `--accept-height`.
     pub fn accept_losses(&self, output_directory: &str, arguments: &str, expected: &str) -> SuccessorReport {
         let message = self.write_successor(output_directory, arguments).unwrap_err();
