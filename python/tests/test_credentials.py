@@ -4,6 +4,7 @@ import traceback
 
 import pytest
 from conftest import Cluster
+from test_known_issues import run_command
 
 from mesa_client import Client, ClientOptions
 from mesa_client.errors import MesaError
@@ -18,3 +19,8 @@ async def test_an_error_omits_the_password_and_the_query(cluster: Cluster, schem
     text = "".join(traceback.format_exception(caught.value))
     assert f"{scheme}://{host}/" in text
     assert "dummy" not in text
+
+
+def test_help_of_audit_hides_the_rpc_password(cluster: Cluster) -> None:
+    """`run_command` sets the variable, whose value would follow its name."""
+    assert "[env: MESA_RPC]" in run_command(cluster, "audit --help").stdout

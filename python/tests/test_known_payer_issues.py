@@ -92,3 +92,25 @@ async def test_known_issue_overstated_outcome_slot_delays_a_confirmed_read(clust
         # The highest slot stays stored after its deadline, so no timing decides this test.
         if client.endpoints._outcome_slot > SLOT_OFFSET:
             raise KnownIssueError("confirmed reads on every node wait for a slot that does not exist")
+
+
+@known_issue
+def test_known_issue_failed_control_total_keeps_the_earlier_result_file(cluster: Cluster) -> None:
+    write_rows(cluster, "wallet,amount", f"{BOB},1")
+    run_command(cluster, f"{PAYOUT} --id january")
+    write_rows(cluster, "wallet,amount", f"{BOB},2")
+    result = run_command(cluster, f"{PAYOUT} --id february --expect-total 3", check=False)
+    assert result.returncode
+    assert "--expect-total" in result.stderr
+    path = cluster.directory.parent / "rows.result.csv"
+    if path.exists() and ",paid," in path.read_text():
+        raise KnownIssueError("the result file still has the paid row of the earlier payout")
+
+
+@known_issue
+def test_known_issue_payout_omits_a_row_of_two_ditto_marks(cluster: Cluster) -> None:
+    write_rows(cluster, "wallet,amount", f"{BOB},110.00", '","', f"{CAROL},50.00")
+    result = run_command(cluster, f"{PAYOUT} --dry-run", check=False)
+    if not result.returncode:
+        raise KnownIssueError("the payout ignores line 3")
+    assert "line 3" in result.stderr

@@ -26,7 +26,7 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE")]
     snapshot: Option<PathBuf>,
     /// The RPC address of the validator whose history is audited.
-    #[arg(long, value_name = "HOST:PORT", env = "MESA_RPC", default_value = mesa_api::DEFAULT_RPC_ADDRESS)]
+    #[arg(long, value_name = "HOST:PORT", env = "MESA_RPC", hide_env_values = true, default_value = mesa_api::DEFAULT_RPC_ADDRESS)]
     rpc: String,
     /// For a chain that a recovery has ended, the trusted genesis.json of its successor.
     #[arg(long, value_name = "FILE", conflicts_with = "follow")]
