@@ -8,4 +8,4 @@
 
 **Cause.** The proofs appear at a few fixed times, each in about half of the remaining runs. That fits the twin's windows as leader. Why a window yields no proof was not traced.
 
-**Fix.** That case needs a proof in 6 of 8 seeds, within the same 3 s. A detector that succeeded in half of the runs would pass with a probability of 14% instead of 50%. The other cases are unchanged.
+**Fix.** That case needs a proof in 6 of 8 seeds, within the same 3 s. A detector that succeeded in half of the runs would pass with a probability of 14% instead of 50%. The other cases are unchanged. A second model read the change: it is stricter below a detection rate of about 80%, and more lenient above.

@@ -114,10 +114,23 @@ fn cancelled_transfer_is_not_resolved_after_a_payout_of_the_equal_row() {
     for (amount, report_count) in [(100, 0), (101, 1)] {
         let shell = Shell::start(1);
         interrupt_command(&shell, "transfer --key alice --to bob --amount 100 --asset EUR --reference INV-1");
-        shell.write_file("rows.csv", &format!("wallet,amount,asset,reference\n2,{amount},EUR,INV-1\n"));
+        shell.write_file("rows.csv", format!("wallet,amount,asset,reference\n2,{amount},EUR,INV-1\n"));
         shell.run_text("payout rows.csv --key alice");
         assert_eq!(shell.run_json("resolve --key alice").as_array().unwrap().len(), report_count);
     }
+}
+
+#[test]
+fn expired_transfer_is_not_resolved_after_a_payout_of_the_equal_row() {
+    let shell = Shell::start(1);
+    let draft =
+        shell.run_json(&format!("{TRANSFER} --reference INV-1 --draft first.json --draft-expires-in 0s"));
+    interrupt_command(&shell, "draft submit first.json");
+    while shell.run_json("balance bob")["accounts"][0]["slot"].as_u64() <= draft["expiry_slot"].as_u64() {}
+    shell.write_file("rows.csv", "wallet,amount,asset,reference\n2,5,EUR,INV-1\n");
+    shell.run_text("payout rows.csv --key alice");
+    assert_eq!(shell.run_json("resolve --key alice"), json!([]));
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000005.00");
 }
 
 #[test]

@@ -25,7 +25,7 @@ fn each_misbehavior_is_proven() {
     ];
     cases.into_par_iter().for_each(|(kinds, offense)| {
         for validator_count in [4, 19] {
-            // Among 19, only about half of a twin's windows yield a proof, so about one run in ten has none.
+            // Among 19, about one run in ten has no proof of a twin's ACKs within its 3 s.
             let (seeds, min_count) =
                 if offense == Offense::DoubleAck && validator_count == 19 { (1..9, 6) } else { (1..2, 1) };
             let is_proven = |seed: &u64| {

@@ -238,21 +238,26 @@ impl StateDirectory {
         }
     }
 
-    /// Like [`Self::remove_repeated`] for the rows of `payout`, which cancels interrupted commands before it signs.
+    /// Like [`Self::remove_repeated`] for the rows of `payout`. An applied row also excludes any other transaction with
+    /// its nonce.
     pub fn remove_repeated_by_rows(&self, wallet: WalletId, payout: &JournalState) -> anyhow::Result<()> {
         for (path, journal_state) in self.read_journals(&format!("{wallet}."), PENDING_EXTENSION)? {
             let ([attempt], None) = (&journal_state.attempts[..], &journal_state.payout_id) else { continue };
             let body = Transaction::decode(&attempt.transaction.bytes)?.body;
-            let is_repeated = |row: &&Attempt| {
-                row.may_have_applied() && row.transaction.envelope.nonce > body.envelope.nonce
+            let has_consumed_nonce = |row: &Attempt| {
+                matches!(row.ending, Some(FinalOutcome::Applied { .. }))
+                    && row.earlier_chain_id.is_none()
+                    && row.transaction.envelope.nonce == body.envelope.nonce
+                    && row.transaction.id != attempt.transaction.id
             };
-            if !attempt.may_have_applied()
-                && payout
-                    .list_equal_attempts(&clear_generated_fields(body.instruction))?
-                    .iter()
-                    .any(is_repeated)
+            let is_repetition = |row: &&Attempt| {
+                row.may_have_applied() && row.transaction.envelope.nonce >= body.envelope.nonce
+            };
+            let rows = payout.list_equal_attempts(&clear_generated_fields(body.instruction))?;
+            if (!attempt.may_have_applied() || payout.attempts.iter().any(has_consumed_nonce))
+                && rows.iter().any(is_repetition)
             {
-                mesa_files::remove_durably(&path)?;
+                mesa_files::remove_durably(&path).ok();
             }
         }
         Ok(())
