@@ -448,10 +448,18 @@ impl Reference {
     pub fn check_not_executed(&self, height: u64, id: &Hash) -> Result<(), RpcError> {
         self.run_check("a transaction's absence", || {
             let hash = self.hasher.hash_one(id);
+            let has_id = |base: &Base| base.id_hashes[hash as usize % ID_QUEUE_COUNT].contains(&hash);
+            {
+                // A slow lookup outlasts the retained heights, but an absence at a later height implies this one.
+                let base = self.base.read();
+                if height < base.head.height && !has_id(&base) {
+                    return Ok(());
+                }
+            }
             let is_executed = self.find_value(
                 height,
                 |block| iter_executed_ids(block).any(|other| other == id).then_some(true),
-                |base| base.id_hashes[hash as usize % ID_QUEUE_COUNT].contains(&hash),
+                has_id,
             )?;
             ensure_correct!(
                 !is_executed,

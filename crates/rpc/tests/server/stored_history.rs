@@ -117,6 +117,11 @@ async fn first_null_lookup_loads_the_stored_ids_on_no_read_thread() {
     for payment in [local_payment, fixture.sign_transfer(1, 0, 1)] {
         assert!(reference.check_not_executed(height, &fixture.compute_key(&payment).id.0).is_err());
     }
+    // The reference does not retain this height, like that of a slow lookup.
+    for (wallet, is_absent) in [(1, false), (3, true)] {
+        let id = fixture.compute_key(&fixture.sign_transfer(wallet, 0, 1)).id;
+        assert_eq!(reference.check_not_executed(PAYMENT_COUNT, &id.0).is_ok(), is_absent);
+    }
 }
 
 #[tokio::test]
