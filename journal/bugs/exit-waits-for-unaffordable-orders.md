@@ -8,4 +8,4 @@
 
 **Open.** No fix was tried. The `Wallet` could sign the exit with the first such nonce.
 
-**Test.** `test_known_issue_an_exit_waits_for_unaffordable_orders`.
+**Test.** None. One that sent the exit as soon as the funds were spent showed the bug in only 3 of 6 runs, so it was removed. A reliable one must control when the validator drops the orders.

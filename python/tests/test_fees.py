@@ -1,15 +1,12 @@
 """A wallet signs the fee that lets its transaction apply around an increase, and its noops are its own."""
 
-import asyncio
-
 from conftest import Cluster
-from known_issues import KnownIssueError, known_issue
 from test_cluster import require_applied
 from test_faults import ALICE_ACME, ALICE_USD, BOB_USD, INITIAL_BALANCE, PAYMENT, open_wallet
 from test_trade_keys import open_trader
 from test_validator_sets import apply_change, schedule_change
 
-from mesa_client import Client, Wallet, instructions, is_applied
+from mesa_client import Client, Wallet, instructions
 
 
 async def test_only_an_exit_without_fee_funds_pays_the_current_fee_before_an_increase(
@@ -50,23 +47,3 @@ async def test_noops_of_two_processes_do_not_share_an_execution(alice: Wallet) -
     first, second = await alice.sign_instructions([instructions.noop()] * 2)
     # These bytes exclude the nonce and the signature.
     assert first.encoding[13:-96] != second.encoding[13:-96]
-
-
-@known_issue
-async def test_known_issue_an_exit_waits_for_unaffordable_orders(alice: Wallet) -> None:
-    """The orders are affordable at their admission, and the transfer then leaves 3 fees."""
-    require_applied(await alice.execute_instruction(instructions.deposit(0, ALICE_USD, 5000)))
-    transfer = instructions.transfer(ALICE_USD, BOB_USD, INITIAL_BALANCE - 5000 - 5)
-    orders = [instructions.place_order(0, instructions.Quote(index, "buy", 1, 1)) for index in range(3000)]
-    placement = asyncio.create_task(alice.execute_instructions([transfer, *orders], "confirmed"))
-    try:
-        async with asyncio.timeout(20):
-            while (await alice.client.get_balance(ALICE_USD)).value.balance:  # noqa: ASYNC110
-                await asyncio.sleep(0.05)
-        outcome = await alice.execute_instruction(instructions.replace_quotes(0, []), "confirmed")
-    finally:
-        placement.cancel()
-        await asyncio.gather(placement, return_exceptions=True)
-    if not is_applied(outcome):
-        assert "fee_unaffordable" in str(outcome)
-        raise KnownIssueError("the cancellation was signed above the nonces of the refused orders")
