@@ -381,8 +381,13 @@ impl Volume {
         if location <= (ReceiptLocation { height: self.files.first_height, index: 0 }) {
             return Ok(0);
         }
-        self.read_with_row(location.height, |row| {
-            Ok(row.first_ordinal + location.index.min(row.receipt_count))
+        let count_receipts = |height, index: u32| {
+            self.read_with_row(height, |row| Ok(row.first_ordinal + index.min(row.receipt_count)))
+        };
+        // A page that ends below a damaged row does not depend on that row.
+        count_receipts(location.height, location.index).or_else(|error| match location.index {
+            0 => count_receipts(location.height - 1, u32::MAX).map_err(|_| error),
+            _ => Err(error),
         })
     }
 

@@ -98,6 +98,20 @@ fn a_truncated_or_deleted_file_is_found_at_start() {
     }
 }
 
+/// A volume can hold blocks above the snapshot, which only the replay repairs.
+#[test]
+fn a_damaged_row_above_the_confirmed_height_fails_no_page() {
+    let model = ChainModel::new(100, 12);
+    let path = write_directory(&model, SNAPSHOT_HEIGHT);
+    let mut node = Node::start(path.path(), &model, build_config());
+    node.advance_to(&model, 100);
+    node.store.flush().unwrap();
+    drop(node);
+    invert_bytes(&find_file(path.path(), "rows"), [109 * SNAPSHOT_HEIGHT as usize]);
+    let node = Node::start(path.path(), &model, build_config());
+    assert_history_matches(&node.store, &model, 1..=SNAPSHOT_HEIGHT);
+}
+
 #[test]
 fn the_scrub_finds_a_flipped_byte_in_each_file_of_a_running_store() {
     let model = ChainModel::new(100, 12);
