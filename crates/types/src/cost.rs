@@ -19,7 +19,7 @@ const ATOMIC_BATCH_COST: u64 = 4_000;
 /// (`crates/differential/examples/measure_failures.rs`). A fill-or-kill order reads 256 orders.
 const READ_DISCARD_COST: u64 = 10_000;
 /// An atomic batch removes and restores 512 orders.
-const REVERSAL_DISCARD_COST: u64 = 60_000;
+pub const REVERSAL_DISCARD_COST: u64 = 60_000;
 
 impl Instruction {
     /// Returns the cost of the work on resting orders that a failure can discard. The rules charge it from version 6.

@@ -9,16 +9,19 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use foldhash::HashMap;
+use mesa_types::cost::REVERSAL_DISCARD_COST;
 use mesa_types::{PayloadBuilder, SequenceId, Slot, Transaction};
 
-use super::OutboxError;
 use super::sequence_queue::SequenceQueue;
+use super::{OutboxError, PendingTransaction};
 use crate::pool::MIN_ENTRY_BYTES;
 use crate::{BATCH_BYTES, BATCH_LIFETIME_SLOTS, UNPAID_BYTES_PER_SLOT, WalletTable};
 
 /// The length that one sequence adds before the next sequence is served.
 const QUANTUM_BYTES: usize = 1 << 10;
 const QUANTUM_ENTRIES: u64 = (QUANTUM_BYTES / MIN_ENTRY_BYTES) as u64;
+/// The same in discard cost. It is the highest of one entry, so cheaper entries get an equal share.
+const QUANTUM_DISCARD_COST: u64 = REVERSAL_DISCARD_COST;
 /// A sequence that moves here from another origin brings transactions that unconfirmed blocks contain. More than this
 /// many are skipped, because its new ones would wait behind them.
 const MAX_REPEATED_ENTRIES: u64 = (BATCH_BYTES / MIN_ENTRY_BYTES) as u64;
@@ -39,8 +42,8 @@ pub(super) struct Schedule {
     /// Each sequence with the slot since which it has waited.
     ready_sequences: VecDeque<(SequenceId, Slot)>,
     deferred_sequences: Vec<SequenceId>,
-    /// The sequences whose next transaction has a discard cost. While several wait, each adds one in turn.
-    discarding_sequences: VecDeque<SequenceId>,
+    /// The sequences whose next transaction has a discard cost. While several wait, each adds a quantum in turn.
+    discarding_sequences: VecDeque<(SequenceId, Slot)>,
     pub free_discard_cost: u64,
     /// The nonce below which each sequence relies on unconfirmed blocks. See [`MAX_REPEATED_ENTRIES`].
     skip_end_nonces: BTreeMap<SequenceId, u64>,
@@ -85,23 +88,35 @@ impl Schedule {
         // Slots that passed at once, as after a restart, say nothing about the load.
         let skipped_count = next_slot.0.saturating_sub(self.next_slot.0 + BATCH_LIFETIME_SLOTS / 2);
         if skipped_count > 0 {
-            self.ready_sequences.iter_mut().for_each(|(_, slot)| slot.0 += skipped_count);
+            let waiting_sequences = self.ready_sequences.iter_mut().chain(&mut self.discarding_sequences);
+            waiting_sequences.for_each(|(_, slot)| slot.0 += skipped_count);
         }
         (self.next_slot, self.unpaid_bytes) = (next_slot, 0);
         self.ready_sequences.extend(self.deferred_sequences.drain(..).map(|sequence| (sequence, next_slot)));
     }
 
-    /// Refuses `nonce` while one round takes longer than a batch lives, so that overload causes quick refusals instead
-    /// of a long queue. A nonce below one that its sequence has pending is exempt, because that one waits for it.
+    /// Refuses `transaction` while its round takes longer than a batch lives, so that overload causes quick refusals
+    /// instead of a long queue. A nonce below one that its sequence has pending is exempt, because that one waits for it.
     /// A sequence with a backlog would wait for many rounds, so it is refused from half of that delay.
-    pub fn check_delay(&self, queue: &SequenceQueue, nonce: u64) -> Result<(), OutboxError> {
+    pub fn check_delay(
+        &self,
+        queue: &SequenceQueue,
+        transaction: &PendingTransaction,
+    ) -> Result<(), OutboxError> {
         let has_backlog = queue
             .find_from(queue.unsent_nonce.max(queue.confirmed_nonce).saturating_add(QUANTUM_ENTRIES))
             .is_some();
         let max_slots = if has_backlog { BATCH_LIFETIME_SLOTS / 2 } else { BATCH_LIFETIME_SLOTS };
-        let is_congested =
-            self.ready_sequences.front().is_some_and(|(_, slot)| slot.0 + max_slots < self.next_slot.0);
-        if is_congested && queue.find_from(nonce).is_none() { Err(OutboxError::Overloaded) } else { Ok(()) }
+        let is_slow = |round: &VecDeque<(SequenceId, Slot)>| {
+            round.front().is_some_and(|(_, slot)| slot.0 + max_slots < self.next_slot.0)
+        };
+        // A cheap flood keeps the round of discard costs long, so that one must not refuse a single order.
+        let is_congested = is_slow(&self.ready_sequences)
+            || (has_backlog
+                && is_slow(&self.discarding_sequences)
+                && Transaction::peek_discard_cost(&transaction.bytes) > 0);
+        let is_refused = is_congested && queue.find_from(transaction.envelope.nonce).is_none();
+        if is_refused { Err(OutboxError::Overloaded) } else { Ok(()) }
     }
 
     pub fn build_batch(
@@ -120,7 +135,9 @@ impl Schedule {
             match self.append_quantum(sequence, queue, table, free_bytes, has_discard_turn, &mut batch) {
                 Eligibility::Now => self.ready_sequences.push_back((sequence, self.next_slot)),
                 Eligibility::NextSlot => self.deferred_sequences.push(sequence),
-                Eligibility::AfterDiscardCost => self.discarding_sequences.push_back(sequence),
+                Eligibility::AfterDiscardCost => {
+                    self.discarding_sequences.push_back((sequence, self.next_slot))
+                }
                 Eligibility::Idle => queue.is_scheduled = false,
             }
         }
@@ -132,7 +149,7 @@ impl Schedule {
         let discarding =
             (self.free_discard_cost > 0).then(|| self.discarding_sequences.pop_front()).flatten();
         discarding
-            .map(|sequence| (sequence, true))
+            .map(|(sequence, _)| (sequence, true))
             .or_else(|| turns.next().and_then(|_| Some((self.ready_sequences.pop_front()?.0, false))))
     }
 
@@ -142,12 +159,13 @@ impl Schedule {
         queue: &mut SequenceQueue,
         table: &WalletTable,
         free_bytes: usize,
-        mut has_discard_turn: bool,
+        has_discard_turn: bool,
         batch: &mut PayloadBuilder,
     ) -> Eligibility {
         let (tip_nonce, nonce_limit) = (table.predict_nonce(sequence), table.get_nonce_limit(sequence));
         let (has_unpaid_fee, end_bytes) =
             (table.has_unpaid_fee(sequence), batch.get_byte_count() + QUANTUM_BYTES);
+        let mut turn_cost = if has_discard_turn { QUANTUM_DISCARD_COST } else { 0 };
         if queue.unsent_nonce <= queue.confirmed_nonce {
             queue.append_slot = self.next_slot;
         }
@@ -178,10 +196,12 @@ impl Schedule {
                 return Eligibility::Now;
             }
             if let discard_cost @ 1.. = Transaction::peek_discard_cost(&transaction.bytes) {
-                let is_first = std::mem::take(&mut has_discard_turn) || self.discarding_sequences.is_empty();
-                if !is_first || self.free_discard_cost == 0 {
+                // A turn may exceed the free cost by up to its quantum, as a single entry may.
+                let has_free_cost = self.discarding_sequences.is_empty() && self.free_discard_cost > 0;
+                if discard_cost > turn_cost && !has_free_cost {
                     return Eligibility::AfterDiscardCost;
                 }
+                turn_cost = turn_cost.saturating_sub(discard_cost);
                 self.free_discard_cost = self.free_discard_cost.saturating_sub(discard_cost);
             }
             batch.push(&transaction.bytes);

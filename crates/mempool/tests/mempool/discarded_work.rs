@@ -1,6 +1,6 @@
 //! Orders whose failure discards work that their cost bound does not cover.
 
-use mesa_mempool::PendingTransaction;
+use mesa_mempool::{OutboxError, PendingTransaction};
 use mesa_types::instruction::{Funding, Quote, SelfTrade, Side};
 use mesa_types::*;
 
@@ -113,4 +113,40 @@ fn a_backlog_waits_in_the_outbox_in_turn_and_no_batch_expires() {
             "{wallet_count} wallets: {entry_counts:?}"
         );
     }
+}
+
+/// Returns a network in which `wallet_count` wallets each have `entry_count` atomic batches at origin 0.
+fn start_flood(cost_target: u64, wallet_count: u32, entry_count: u64) -> Network {
+    let (network, instruction) = (Network::with_cost_target(4, 5, cost_target), &list_instructions()[1].0);
+    for (nonce, wallet) in
+        (0..entry_count).flat_map(|nonce| (100..100 + wallet_count).map(move |id| (nonce, id)))
+    {
+        network.submit_transaction(0, build_entry(wallet, nonce, instruction)).unwrap();
+    }
+    network
+}
+
+#[test]
+fn a_turn_takes_as_much_discard_cost_in_fok_orders_as_in_an_atomic_batch() {
+    let (mut network, round_slots) = (start_flood(COST_TARGET, 340, 20), 10);
+    network.run_slots(8);
+    for nonce in 0..12 {
+        network.submit_transaction(0, build_entry(1, nonce, &build_order(TimeInForce::Fok))).unwrap();
+    }
+    network.run_slots(3 * round_slots);
+    assert_eq!(network.get_nonce(1), 12);
+}
+
+#[test]
+fn a_long_round_refuses_only_a_backlog_of_entries_with_a_discard_cost() {
+    let (mut network, order) = (start_flood(COST_TARGET / 4, 450, 2), build_order(TimeInForce::Fok));
+    let count_admitted = |network: &Network, wallet| {
+        let submit_order = |nonce| network.submit_transaction(0, build_entry(wallet, nonce, &order));
+        (0..100).map(submit_order).take_while(|result| *result != Err(OutboxError::Overloaded)).count()
+    };
+    network.run_slots(40);
+    assert_eq!(count_admitted(&network, 1), 9);
+    assert_eq!(network.submit_nonces(0, 2, 0..100), 100);
+    network.run_slots(80);
+    assert_eq!((network.get_nonce(1), count_admitted(&network, 3)), (9, 100));
 }
