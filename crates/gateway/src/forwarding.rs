@@ -101,6 +101,7 @@ impl Forwarding {
     ) {
         let (header, mut pending) = (block.get_header(), self.pending.lock());
         self.rules_version.store(header.rules_version, Ordering::Relaxed);
+        pending.confirmed_slot = header.slot;
         for (entry, receipt) in block.iter_entries().zip(receipts.iter()) {
             if let Some(envelope) = Envelope::peek(entry).filter(|_| !receipt.get_code().is_rejection()) {
                 pending.advance_sequence(envelope.get_sequence(), envelope.nonce.saturating_add(1));

@@ -2,13 +2,14 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
+use std::hash::Hash;
 use std::ops::{Add, Sub};
 use std::time::Instant;
 
 use bytes::Bytes;
 use mesa_node::admission::{OVERLOADED, SenderState};
 use mesa_rpc::{Admission, PendingStatus, Refusal};
-use mesa_types::{AccountId, Envelope, SequenceId, Slot, TransactionId};
+use mesa_types::{AccountId, Envelope, SequenceId, Slot, Transaction, TransactionId};
 
 /// An eighth of the capacity is reserved for sequences that hold at most this fraction of it.
 const SMALL_SENDER_DIVISOR: usize = 2_048;
@@ -27,9 +28,10 @@ struct PendingSequence {
 }
 
 impl PendingSequence {
-    fn advance_missing_nonce(&mut self, next_nonce: u64) {
+    fn advance_missing_nonce(&mut self, next_nonce: u64, entries: &mut PendingEntries) {
         self.missing_nonce = self.missing_nonce.max(next_nonce);
-        while self.tags.contains_key(&self.missing_nonce) {
+        while let Some(tag) = self.tags.get(&self.missing_nonce) {
+            entries.set_runnable(*tag, true);
             self.missing_nonce += 1;
         }
     }
@@ -49,47 +51,96 @@ struct PendingEntry {
     admission: Admission,
     bytes: Bytes,
     report: Option<OutcomeReport>,
+    /// Whether no earlier nonce of its sequence is missing.
+    is_runnable: bool,
 }
 
-/// The pending fees of each sequence, by the account that pays them. No total is 0.
-#[derive(Default)]
-struct FeeTotals(HashMap<(SequenceId, AccountId), u128>);
+/// Sums of pending fees. None is 0.
+struct FeeTotals<K>(HashMap<K, u128>);
 
-impl FeeTotals {
-    fn get_total(&self, envelope: &Envelope) -> u128 {
-        self.0.get(&(envelope.get_sequence(), envelope.fee_account)).copied().unwrap_or(0)
+impl<K: Copy + Eq + Hash> FeeTotals<K> {
+    fn get_total(&self, key: K) -> u128 {
+        self.0.get(&key).copied().unwrap_or(0)
     }
 
-    /// Replaces the total that includes the fee of `envelope` with the result of `update`, given that total and that fee.
-    fn update_total(&mut self, envelope: &Envelope, update: fn(u128, u128) -> u128) {
-        let key = (envelope.get_sequence(), envelope.fee_account);
-        match update(self.get_total(envelope), envelope.fee.into()) {
+    /// Replaces the total of `key` with the result of `update`, given that total and `fee`.
+    fn update_total(&mut self, key: K, fee: u64, update: fn(u128, u128) -> u128) {
+        match update(self.get_total(key), fee.into()) {
             0 => self.0.remove(&key),
             total => self.0.insert(key, total),
         };
     }
 }
 
+/// The transactions by tag, with the sums of their fees.
+struct PendingEntries {
+    by_tag: HashMap<u64, PendingEntry>,
+    /// By sequence and fee account.
+    sequence_fees: FeeTotals<(SequenceId, AccountId)>,
+    /// The sponsored fees by fee account. A sender can keep a transaction blocked for good, so blocked ones do not count.
+    sponsored_fees: FeeTotals<AccountId>,
+}
+
+impl PendingEntries {
+    fn insert_entry(&mut self, tag: u64, admission: Admission, bytes: Bytes) {
+        let envelope @ Envelope { fee, fee_account, .. } = admission.envelope;
+        self.by_tag.insert(tag, PendingEntry { admission, bytes, report: None, is_runnable: false });
+        self.sequence_fees.update_total((envelope.get_sequence(), fee_account), fee, u128::add);
+    }
+
+    fn remove_entry(&mut self, tag: u64) -> Option<Admission> {
+        self.set_runnable(tag, false);
+        let admission = self.by_tag.remove(&tag)?.admission;
+        let envelope @ Envelope { fee, fee_account, .. } = admission.envelope;
+        self.sequence_fees.update_total((envelope.get_sequence(), fee_account), fee, u128::sub);
+        Some(admission)
+    }
+
+    fn set_runnable(&mut self, tag: u64, is_runnable: bool) {
+        if let Some(entry) = self.by_tag.get_mut(&tag)
+            && std::mem::replace(&mut entry.is_runnable, is_runnable) != is_runnable
+            && Transaction::peek_sponsor(&entry.bytes).is_some()
+        {
+            let Envelope { fee, fee_account, .. } = entry.admission.envelope;
+            self.sponsored_fees.update_total(
+                fee_account,
+                fee,
+                if is_runnable { u128::add } else { u128::sub },
+            );
+        }
+    }
+
+    /// Returns the fees that precede the transaction `bytes` on its fee account, as a validator counts them.
+    /// `own_total` is that of its own sequence.
+    fn sum_reserved_fees(&self, bytes: &[u8], envelope: &Envelope, own_total: u128) -> u128 {
+        let fee_account = envelope.fee_account;
+        let sponsored_total = self.sponsored_fees.get_total(fee_account);
+        let Some(sponsor) = Transaction::peek_sponsor(bytes) else { return own_total + sponsored_total };
+        let get_total = |sequence| self.sequence_fees.get_total((sequence, fee_account));
+        let others =
+            SequenceId::list_both(sponsor).into_iter().filter(|other| *other != envelope.get_sequence());
+        // Both of the other totals have the sequence's runnable transactions.
+        others.map(get_total).sum::<u128>() + own_total.max(sponsored_total)
+    }
+}
+
 pub(crate) struct PendingTable {
-    /// By tag.
-    transactions: HashMap<u64, PendingEntry>,
+    entries: PendingEntries,
     sequences: HashMap<SequenceId, PendingSequence>,
-    fee_totals: FeeTotals,
+    /// That of the last block whose transactions are removed.
+    pub confirmed_slot: Slot,
     capacity: usize,
 }
 
 impl PendingTable {
     pub fn new(capacity: usize) -> Self {
-        Self {
-            transactions: HashMap::new(),
-            sequences: HashMap::new(),
-            fee_totals: FeeTotals::default(),
-            capacity,
-        }
+        let (sequence_fees, sponsored_fees) = (FeeTotals(HashMap::new()), FeeTotals(HashMap::new()));
+        let entries = PendingEntries { by_tag: HashMap::new(), sequence_fees, sponsored_fees };
+        Self { entries, sequences: HashMap::new(), confirmed_slot: Slot::GENESIS, capacity }
     }
 
     pub fn count_transactions(&self) -> usize {
-        self.transactions.len()
+        self.entries.by_tag.len()
     }
 
     /// Adds `admission`, with the state of its sender after `slot`. Returns false if it is pending already.
@@ -104,7 +155,7 @@ impl PendingTable {
             (admission.envelope.get_sequence(), admission.envelope.nonce, compute_tag(&admission.id));
         // The state may be ahead of this table, and its balance already lacks those blocks' fees.
         self.advance_sequence(sequence, next_nonce);
-        match self.find_tag(sequence, nonce).map(|tag| self.transactions[&tag].admission) {
+        match self.find_tag(sequence, nonce).map(|tag| self.entries.by_tag[&tag].admission) {
             Some(pending) if pending.id == admission.id => return Ok(false),
             Some(pending) if pending.envelope.expiry_slot > slot => {
                 return Err(Refusal::NonceConflict { nonce, pending_id: pending.id });
@@ -118,12 +169,19 @@ impl PendingTable {
         }
         let pending = self.sequences.get(&sequence);
         // A validator lets a lower nonce take the funds of later ones, so only the highest is compared with the sum.
-        let reserved_fees = pending
+        let Envelope { fee, fee_account, .. } = admission.envelope;
+        let own_total = pending
             .filter(|pending| pending.tags.range(nonce..).next().is_none())
-            .map_or(0, |_| self.fee_totals.get_total(&admission.envelope));
+            .map_or(0, |_| self.entries.sequence_fees.get_total((sequence, fee_account)));
+        let reserved_fees = self.entries.sum_reserved_fees(&bytes, &admission.envelope, own_total);
         let available = u128::from(fee_funds).saturating_sub(reserved_fees) as u64;
-        if admission.envelope.fee > available {
-            return Err(Refusal::FeeUnaffordable { fee: admission.envelope.fee, available });
+        if fee > available {
+            // A later state's balance may already lack the fees of other sequences.
+            let is_uncertain = slot > self.confirmed_slot && own_total + u128::from(fee) <= fee_funds.into();
+            return Err(match is_uncertain {
+                true => Refusal::Unavailable(OVERLOADED),
+                false => Refusal::FeeUnaffordable { fee, available },
+            });
         }
         // A large sender may hold as much as remains free outside the last eighth, and transactions behind a nonce gap
         // leave half of the capacity free.
@@ -133,14 +191,15 @@ impl PendingTable {
             count if count <= self.capacity / SMALL_SENDER_DIVISOR => 0,
             count => count.max(self.capacity / 8),
         };
-        if self.transactions.len() + reserved_count >= self.capacity || self.transactions.contains_key(&tag) {
+        if self.entries.by_tag.len() + reserved_count >= self.capacity
+            || self.entries.by_tag.contains_key(&tag)
+        {
             return Err(Refusal::Unavailable(OVERLOADED));
         }
-        self.transactions.insert(tag, PendingEntry { admission, bytes, report: None });
-        self.fee_totals.update_total(&admission.envelope, u128::add);
+        self.entries.insert_entry(tag, admission, bytes);
         let pending = self.sequences.entry(sequence).or_default();
         pending.tags.insert(nonce, tag);
-        pending.advance_missing_nonce(next_nonce);
+        pending.advance_missing_nonce(next_nonce, &mut self.entries);
         Ok(true)
     }
 
@@ -150,7 +209,8 @@ impl PendingTable {
 
     pub fn find_status(&self, id: &TransactionId) -> Option<PendingStatus> {
         let envelope = self
-            .transactions
+            .entries
+            .by_tag
             .get(&compute_tag(id))
             .filter(|entry| entry.admission.id == *id)?
             .admission
@@ -160,12 +220,12 @@ impl PendingTable {
     }
 
     pub fn record_report(&mut self, tag: u64, report: OutcomeReport) {
-        self.transactions.entry(tag).and_modify(|entry| entry.report = Some(report));
+        self.entries.by_tag.entry(tag).and_modify(|entry| entry.report = Some(report));
     }
 
     /// Lowers the heights of the reports that arrived by `time` to `max_height`.
     pub fn limit_report_heights(&mut self, time: Instant, max_height: u64) {
-        let reports = self.transactions.values_mut().filter_map(|entry| entry.report.as_mut());
+        let reports = self.entries.by_tag.values_mut().filter_map(|entry| entry.report.as_mut());
         for report in reports.filter(|report| report.time <= time) {
             report.height = report.height.min(max_height);
         }
@@ -174,7 +234,7 @@ impl PendingTable {
     /// If transactions behind a nonce gap take over half of the capacity, removes the largest backlogs of them down to a
     /// quarter. Returns each backlog in nonce order.
     pub fn remove_excess_blocked(&mut self) -> Vec<Admission> {
-        if self.transactions.len() <= self.capacity / 2 {
+        if self.entries.by_tag.len() <= self.capacity / 2 {
             return Vec::new();
         }
         let list_blocked_tags = |pending: &PendingSequence| {
@@ -197,7 +257,7 @@ impl PendingTable {
     /// Removes the reports that the chain up to `height` contradicts, and returns their endpoints and transactions, in
     /// nonce order.
     pub fn take_false_reports(&mut self, height: u64) -> Vec<(usize, Admission, Bytes)> {
-        let mut reports = Vec::from_iter(self.transactions.values_mut().filter_map(|entry| {
+        let mut reports = Vec::from_iter(self.entries.by_tag.values_mut().filter_map(|entry| {
             let report = entry.report.take_if(|report| report.height <= height)?;
             Some((report.endpoint, entry.admission, entry.bytes.clone()))
         }));
@@ -207,12 +267,15 @@ impl PendingTable {
 
     /// Removes a transaction whose nonce is not consumed.
     pub fn remove_transaction(&mut self, tag: u64) -> Option<Admission> {
-        let admission @ Admission { envelope, .. } = self.transactions.remove(&tag)?.admission;
+        let admission @ Admission { envelope, .. } = self.entries.remove_entry(tag)?;
         let pending =
             self.sequences.get_mut(&envelope.get_sequence()).expect("each transaction has its sequence");
         pending.tags.remove(&envelope.nonce);
-        self.fee_totals.update_total(&envelope, u128::sub);
-        pending.missing_nonce = pending.missing_nonce.min(envelope.nonce);
+        if envelope.nonce < pending.missing_nonce {
+            let blocked_tags = pending.tags.range(envelope.nonce..pending.missing_nonce);
+            blocked_tags.for_each(|(_, tag)| self.entries.set_runnable(*tag, false));
+            pending.missing_nonce = envelope.nonce;
+        }
         if pending.tags.is_empty() {
             self.sequences.remove(&envelope.get_sequence());
         }
@@ -223,10 +286,9 @@ impl PendingTable {
     pub fn advance_sequence(&mut self, sequence: SequenceId, next_nonce: u64) {
         let Some(pending) = self.sequences.get_mut(&sequence) else { return };
         while let Some(first) = pending.tags.first_entry().filter(|first| *first.key() < next_nonce) {
-            let entry = self.transactions.remove(&first.remove()).expect("each tag has its transaction");
-            self.fee_totals.update_total(&entry.admission.envelope, u128::sub);
+            self.entries.remove_entry(first.remove()).expect("each tag has its transaction");
         }
-        pending.advance_missing_nonce(next_nonce);
+        pending.advance_missing_nonce(next_nonce, &mut self.entries);
         if pending.tags.is_empty() {
             self.sequences.remove(&sequence);
         }
@@ -238,7 +300,7 @@ impl PendingTable {
             self.advance_sequence(sequence, get_nonce(sequence));
         }
         let expired =
-            self.transactions.iter().filter(|(_, entry)| entry.admission.envelope.expiry_slot <= slot);
+            self.entries.by_tag.iter().filter(|(_, entry)| entry.admission.envelope.expiry_slot <= slot);
         for tag in Vec::from_iter(expired.map(|(tag, _)| *tag)) {
             self.remove_transaction(tag);
         }
@@ -247,7 +309,7 @@ impl PendingTable {
 
 #[cfg(test)]
 mod tests {
-    use mesa_types::WalletId;
+    use mesa_types::{Instruction, ShortList, TransactionBody, WalletId};
 
     use super::*;
 
@@ -262,6 +324,11 @@ mod tests {
             fee_account: AccountId(0),
         };
         Admission { id: TransactionId(rand::random()), envelope }
+    }
+
+    fn is_table_empty(PendingTable { entries, sequences, .. }: &PendingTable) -> bool {
+        let has_no_fee = entries.sequence_fees.0.is_empty() && entries.sponsored_fees.0.is_empty();
+        entries.by_tag.is_empty() && sequences.is_empty() && has_no_fee
     }
 
     #[test]
@@ -281,7 +348,7 @@ mod tests {
         table.remove_ended(Slot(8), |_| 2);
         assert_eq!((table.count_transactions(), table.find_status(&second.id)), (1, None));
         table.remove_ended(Slot(9), |_| 2);
-        assert!(table.transactions.is_empty() && table.sequences.is_empty() && table.fee_totals.0.is_empty());
+        assert!(is_table_empty(&table));
     }
 
     #[test]
@@ -342,6 +409,57 @@ mod tests {
         assert_eq!([2, 4].map(|nonce| insert_transaction(nonce, 1, 2)), [Ok(true), refusal]);
         // An unpaid exit has the funds for one fee, and precedes a blocked transaction.
         assert_eq!([4, 3].map(|nonce| insert_transaction(nonce, 3, 1)), [Ok(true), Ok(true)]);
+    }
+
+    /// Inserts a transaction of `wallet` whose fee wallet 9 pays from 2 available units, in the state at `slot`.
+    fn insert_sponsored(
+        table: &mut PendingTable,
+        wallet: u32,
+        nonce: u64,
+        slot: u64,
+    ) -> Result<bool, Refusal> {
+        let (mut admission, sponsor) = (build_admission(wallet, nonce), WalletId(9));
+        admission.envelope.fee_account = AccountId(9);
+        let cosigners = ShortList::try_from_iter((wallet != sponsor.0).then_some(sponsor)).unwrap();
+        let mut body = TransactionBody::new(admission.envelope, cosigners, Instruction::Noop);
+        body.is_sponsored = wallet != sponsor.0;
+        let sender = SenderState { nonce: 0, fee_funds: 2 };
+        table.insert_transaction(admission, body.encode().into(), sender, Slot(slot))
+    }
+
+    #[test]
+    fn a_sponsors_funds_must_cover_its_own_fees_and_those_of_all_senders() {
+        let refusal = Err(Refusal::FeeUnaffordable { fee: 1, available: 0 });
+        for wallets in [[1, 2, 3], [1, 2, 9], [9, 1, 2]] {
+            let mut table = PendingTable::new(100);
+            let results = wallets.map(|wallet| insert_sponsored(&mut table, wallet, 0, 0));
+            assert_eq!(results, [Ok(true), Ok(true), refusal.clone()], "{wallets:?}");
+            // The balance of a later state may already lack the other senders' fees.
+            assert_eq!(insert_sponsored(&mut table, wallets[2], 0, 8), Err(Refusal::Unavailable(OVERLOADED)));
+            table.advance_sequence(WalletId(1).into(), 1);
+            assert_eq!(insert_sponsored(&mut table, wallets[2], 0, 0), Ok(true));
+            table.remove_ended(Slot(9), |_| 0);
+            assert!(is_table_empty(&table), "{wallets:?}");
+        }
+    }
+
+    #[test]
+    fn a_blocked_sponsored_transaction_reserves_no_funds_of_other_senders() {
+        let mut table = PendingTable::new(100);
+        let insert_first = |table: &mut PendingTable, wallet| insert_sponsored(table, wallet, 0, 0).is_ok();
+        assert_eq!([1, 2].map(|nonce| insert_sponsored(&mut table, 1, nonce, 0)), [Ok(true), Ok(true)]);
+        assert!(insert_first(&mut table, 2));
+        let filler = build_admission(1, 0);
+        table.insert_transaction(filler, Bytes::new(), SENDER, Slot(0)).unwrap();
+        assert!(!insert_first(&mut table, 3));
+        table.remove_transaction(compute_tag(&filler.id));
+        assert!(insert_first(&mut table, 3));
+        // Another node has sent nonces 0 and 1.
+        table.advance_sequence(WalletId(1).into(), 2);
+        table.advance_sequence(WalletId(2).into(), 1);
+        assert!(!insert_first(&mut table, 4));
+        table.remove_ended(Slot(9), |_| 0);
+        assert!(is_table_empty(&table));
     }
 
     #[test]
