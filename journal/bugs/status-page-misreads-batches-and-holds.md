@@ -9,7 +9,7 @@ A hold shows its present amount, and the sum of its captures, which `holds.js` r
 
 **Rejected.**
 - `getPostings` instead of the decoder. Postings lack failed payments, holds and every failed transaction, and are not indexed by reference.
-- Indexing a failed payment's reference, so that a lookup finds it. `findTransactions` promises that a batch is found by its *applied* payments, so existing programs would take the found batch as paid, and stored indexes would still lack it. The lookup's answer used to claim that no such transaction had executed. It now says that no such payment has applied, and the batch's id and the payer's history show the failure.
+- Indexing a failed payment's reference, so that a lookup finds it. `findTransactions` promises that a batch is found by its *applied* payments, so existing programs would take the found batch as paid, and stored indexes would still lack it. The lookup's answer used to claim that no such transaction had executed. It now says that no such payment has applied, and the batch's id and the payer's history show the failure. It was [indexed later](search-misses-a-failed-payment.md), behind a parameter.
 
 **Cost.** Each displayed hold reads up to 1,000 records of the payer's history, and then of the recipient's. If both are longer or pruned, the page says that the total of captures is unavailable.
 

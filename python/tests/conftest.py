@@ -55,12 +55,17 @@ def reserve_ports() -> Iterator[int]:
 
 @contextlib.contextmanager
 def run_cluster(
-    directory: Path, validator_count: int, *chain_settings: str, tuning: Sequence[str] = ()
+    directory: Path,
+    validator_count: int,
+    *chain_settings: str,
+    tuning: Sequence[str] = (),
+    gateway_count: int = 0,
 ) -> Iterator[Cluster]:
+    """With gateways, the cluster's `addresses` are theirs."""
     with reserve_ports() as base_port:
         arguments = [f"--data-dir={directory}", f"--validators={validator_count}", f"--base-port={base_port}"]
         arguments += ["--tuning=core_count=2", *(f"--chain={setting}" for setting in chain_settings)]
-        arguments += [f"--tuning={setting}" for setting in tuning]
+        arguments += [f"--gateways={gateway_count}", *(f"--tuning={setting}" for setting in tuning)]
         with subprocess.Popen(
             [PROGRAM, "cluster", "--output=json", *arguments], stdout=subprocess.PIPE
         ) as process:
@@ -71,7 +76,7 @@ def run_cluster(
                 yield Cluster(
                     directory,
                     info["chain_id"],
-                    [item["rpc"] for item in validators],
+                    [item["rpc"] for item in info["gateways"] or validators],
                     [item["pid"] for item in validators],
                 )
             finally:

@@ -147,22 +147,6 @@ async def test_known_issue_payout_pays_again_after_the_placeholder_id_0(cluster:
         raise KnownIssueError("INV-2 was paid with the id 0, and again with the id PAY-2")
 
 
-@known_issue
-def test_known_issue_failed_payment_of_a_batch_is_not_found_by_its_reference(cluster: Cluster) -> None:
-    payments = "--payment bob,12.50,INV-1 --payment carol,99999999,INV-2"
-    result = run_command(cluster, f"transfer-batch --key alice {payments}", check=False)
-    assert "insufficient_funds" in result.stdout + result.stderr
-    applied, failed = (
-        post_request(cluster.addresses[0], "findTransactions", reference=reference)["result"]["value"][
-            "items"
-        ]
-        for reference in ("INV-1", "INV-2")
-    )
-    assert len(applied) == 1
-    if not failed:
-        raise KnownIssueError("findTransactions has no record for the reference of the failed payment")
-
-
 def settle_row(cluster: Cluster) -> str:
     """Returns the id of a settlement that pays `rows.csv`, and keeps Alice's nonce and balance."""
     legs = "--leg carol,alice,50,EUR --leg alice,bob,50,EUR"

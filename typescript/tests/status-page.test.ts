@@ -256,10 +256,9 @@ test("the status page shows each instruction as its receipt and the statements d
     await checkFields(receipt, ["Type: payment batch", "Result: 2 of 4 payments failed"]);
     assert.deepEqual(await readLines(), lines);
     await runLookup("reference", "INV-2");
-    assert.match(
-      await result.innerText(),
-      /^No payment with this reference has applied .* failed within a payment batch/,
-    );
+    assert.deepEqual(await readLines(), [lines[1]]);
+    await runLookup("reference", "INV-4");
+    assert.match(await result.innerText(), /^No payment with this reference has applied /);
     await runLookup("account", ALICE_EUR);
     assert.deepEqual(
       await readRows("Counterparty", "Result", "Reference"),

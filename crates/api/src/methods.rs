@@ -319,6 +319,9 @@ define_read_methods! {
         pub cursor: Option<String>,
         /// The page size. The default is 100 and the maximum 1,000.
         pub limit: Option<u32>,
+        /// Also returns a batch that has applied although its payments with the reference failed, from rules version 6 on.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub include_failed: bool,
     } -> Page<TransactionRecord>;
 
     /// Returns a block's header and result. The genesis block, at height 0, has neither.

@@ -230,8 +230,12 @@ impl HistoryRead for FindTransactions {
             ));
         }
         let request = build_page_request(backend, context, self.cursor.as_deref(), self.limit)?;
-        let mut page =
-            convert_page(backend, backend.store.list_by_reference(self.reference.as_bytes(), &request))?;
+        let mut stored_page = backend.store.list_by_reference(self.reference.as_bytes(), &request);
+        // By default, a record that has applied has paid the reference.
+        if let (Ok(page), false) = (&mut stored_page, self.include_failed) {
+            page.records.retain(|record| record.has_reference(self.reference.as_bytes(), false));
+        }
+        let mut page = convert_page(backend, stored_page)?;
         // A batch has no single reference, and clients require the requested one.
         page.items
             .iter_mut()

@@ -83,7 +83,13 @@ impl Reader {
                 let body = Transaction::decode(&transactions.first()?.bytes.0).ok()?.body;
                 let reference = String::from_utf8(body.instruction.get_reference().to_vec()).ok();
                 let reference = reference.filter(|text| !text.is_empty())?;
-                self.read_value(&FindTransactions { reference, cursor: None, limit: None }).await?;
+                self.read_value(&FindTransactions {
+                    reference,
+                    cursor: None,
+                    limit: None,
+                    include_failed: false,
+                })
+                .await?;
             }
             80..84 => {
                 let oldest_first = self.rng.random();

@@ -4,7 +4,7 @@ use anyhow::{Context, bail, ensure};
 use mesa_api::methods::{FindTransactions, GetReceiptProof, GetSlot, GetTransaction};
 use mesa_api::{ErrorCode, ReadMethod, ReadOptions, Response, TransactionRecord};
 use mesa_client::{Client, ClientError, Outcome, Resolution};
-use mesa_types::{Code, TransactionId};
+use mesa_types::{Code, Transaction, TransactionId};
 
 use crate::output::OutputFormat;
 use crate::wallet::catalog::Catalog;
@@ -18,6 +18,8 @@ use crate::wallet::run_future;
 use crate::wallet::stored_reads::find_stale_archive_options;
 
 const PAGE_ITEMS: u32 = 100;
+/// Earlier blocks have no index of the failed payments of batches.
+const FAILED_PAYMENT_RULES_VERSION: u8 = 6;
 const STALE_ARCHIVE_ERROR: &str = "the archive returned no such transaction from its blocks";
 
 #[derive(clap::Args)]
@@ -92,8 +94,12 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         }
         let reference = arguments.reference.unwrap_or_default();
         let (is_first_page, cursor) = (arguments.cursor.is_none(), arguments.cursor);
-        let build_method =
-            |cursor, limit| FindTransactions { reference: reference.clone(), cursor, limit: Some(limit) };
+        let build_method = |cursor, limit| FindTransactions {
+            reference: reference.clone(),
+            cursor,
+            limit: Some(limit),
+            include_failed: false,
+        };
         let page = match stale_options {
             Some(options) => {
                 client
@@ -109,12 +115,8 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         };
         if page.items.is_empty() && is_first_page {
             bail!(
-                "no confirmed transaction{} has reference {reference:?}{}{}",
-                if is_restricted(&client).await {
-                    " that this private node shows to --access-key"
-                } else {
-                    ""
-                },
+                "{}{}{}",
+                describe_absence(&client, &reference, stale_options.unwrap_or(ReadOptions::CONFIRMED)).await,
                 if client.get_chain_tip().is_none() { "; one that was sent can still apply" } else { "" },
                 describe_continuation(&page).map_or(String::new(), |line| format!(". {line}"))
             );
@@ -126,6 +128,39 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         paragraphs.extend(describe_continuation(&page));
         output.print_result(&page, || paragraphs.join("\n\n"))
     })
+}
+
+/// Explains an empty search for `reference`. A batch in which that payment failed is not listed, because a script would
+/// take the batch's code `applied` for the payment's.
+async fn describe_absence(client: &Client, reference: &str, options: ReadOptions) -> String {
+    let scope =
+        if is_restricted(client).await { " that this private node shows to --access-key" } else { "" };
+    let method =
+        FindTransactions { reference: reference.into(), cursor: None, limit: Some(1), include_failed: true };
+    let result = client.read_once(&method, options).await;
+    let genesis = &client.get_genesis().genesis;
+    let is_complete = result.is_ok() && genesis.get_initial_rules_version() >= FAILED_PAYMENT_RULES_VERSION;
+    // A payment with the reference may have applied since the first search.
+    let has_failed = |TransactionRecord { transaction, receipt, .. }: &TransactionRecord| {
+        let Ok(Transaction { body, .. }) = Transaction::decode(&transaction.0) else { return false };
+        let mut references = body.instruction.iter_references().enumerate();
+        receipt.has_failed_payment()
+            && references.all(|(index, other)| {
+                other != reference.as_bytes()
+                    || receipt.get_payment_code(index).is_ok_and(|code| code != Code::Applied)
+            })
+    };
+    match result.ok().and_then(|response| response.value.items.into_iter().find(has_failed)) {
+        Some(record) => format!(
+            "no payment{scope} with reference {reference:?} has applied, and one has failed in batch {0}, which \
+             `mesa transaction {0}` shows",
+            record.receipt.id
+        ),
+        None if is_complete => format!("no confirmed transaction{scope} has reference {reference:?}"),
+        None => format!(
+            "no confirmed transaction{scope} has reference {reference:?}, unless as a batch's failed payment"
+        ),
+    }
 }
 
 /// Whether the node omits other wallets' records from a search. Only then does it refuse a receipt proof as forbidden.

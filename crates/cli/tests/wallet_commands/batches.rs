@@ -49,7 +49,7 @@ fn manual_of_batches_runs_from_top_to_bottom() {
 }
 
 #[test]
-fn a_failed_payment_is_reported_and_is_in_no_statement_or_search() {
+fn a_failed_payment_is_in_no_statement_and_a_search_reports_it_as_failed() {
     let shell = Shell::start(1);
     let command = "transfer-batch --key alice --asset EUR";
     shell.assert_failure(&format!("{command} --payment bob,1,50"), "may be one amount");
@@ -63,7 +63,12 @@ fn a_failed_payment_is_reported_and_is_in_no_statement_or_search() {
         json!([["transfer", 1, "first", "1.00"], ["transfer", 1, "third", "3.00"]])
     );
     assert!(shell.run_text("transaction --reference third").contains("payment 1 failed: insufficient_funds"));
-    shell.assert_failure("transaction --reference second", "no confirmed transaction");
+    let id = &shell.run_json("transaction --reference third")["items"][0]["receipt"]["id"];
+    shell.assert_failure(
+        "transaction --reference second",
+        &format!("failed in batch {}", id.as_str().unwrap()),
+    );
+    shell.assert_failure("transaction --reference fourth", "has reference \"fourth\"; one that was sent");
 }
 
 #[test]

@@ -307,7 +307,12 @@ async fn payee_of_a_batch_sees_only_its_own_payment() {
     client.add_access_key(&derive_key(UNRELATED_WALLET), None).unwrap();
     let find_records = async |reference: &str| {
         client
-            .call(&FindTransactions { reference: reference.into(), cursor: None, limit: None })
+            .call(&FindTransactions {
+                reference: reference.into(),
+                cursor: None,
+                limit: None,
+                include_failed: false,
+            })
             .await
             .unwrap()
             .value

@@ -137,7 +137,8 @@ async fn pages_cover_the_finalized_history_once() {
             nonces.into_iter().rev().eq(0..finalized_count)
         });
     }
-    let request = FindTransactions { reference: "invoice".into(), cursor: None, limit: None };
+    let request =
+        FindTransactions { reference: "invoice".into(), cursor: None, limit: None, include_failed: false };
     assert_eq!(fixture.connection.call(&request).await.unwrap().value.items.len() as u64, finalized_count);
     let unfinalized = GetTransaction { id: fixture.compute_key(&fixture.sign_transfer(1, 29, 1)).id };
     assert_eq!(fixture.connection.call(&unfinalized).await.unwrap().value, None);

@@ -22,6 +22,8 @@ const SEARCHED_KEY_COUNT: usize = 16;
 const MAX_ACCOUNT_KEY: u32 = (1 << 31) - 1;
 /// Builds without this rules version indexed neither fills nor the endings of holds.
 pub const EXTENDED_INDEX_RULES_VERSION: u8 = 3;
+/// Builds without this rules version index no reference of a batch's failed payment, and take such a key for damage.
+const FAILED_PAYMENT_INDEX_RULES_VERSION: u8 = 6;
 
 // The parts of the transaction and receipt encodings that indexing reads without decoding.
 const COSIGNERS_OFFSET: usize = 33;
@@ -118,11 +120,7 @@ impl Query<'_> {
             Self::Id(id) => receipt.get_id() == *id,
             Self::Nonce(wallet, nonce) => Envelope::peek(&record.entry)
                 .is_some_and(|envelope| (envelope.wallet, envelope.nonce) == (wallet, nonce)),
-            Self::Reference(reference) => {
-let mut is_match = false;
-visit_references(&record.entry, receipt, |other| is_match |= other == reference);
-is_match
-}
+            Self::Reference(reference) => record.has_reference(reference, true),
             Self::Trader(wallet) => {
                 let is_sender = Envelope::peek(&record.entry).is_some_and(|envelope| envelope.wallet == wallet);
                 receipt.iter_events().any(|event| matches!(event, Event::Fill { maker, .. } if is_sender || maker.wallet == wallet))
@@ -133,6 +131,17 @@ is_match
             Self::AccountEvent(account) => receipt.iter_events().any(|event| list_other_accounts(&event).contains(&Some(account))),
             Self::Account(account) => receipt.iter_events().any(|event| get_account(&event) == Some(account)),
         }
+    }
+}
+
+impl TransactionRecord {
+    /// Whether the transaction has `reference`. That of a batch's failed payment counts only with `includes_failed`.
+    pub fn has_reference(&self, reference: &[u8], includes_failed: bool) -> bool {
+        let mut is_match = false;
+        visit_references(&self.entry, self.get_receipt(), includes_failed, |other| {
+            is_match |= other == reference
+        });
+        is_match
     }
 }
 
@@ -169,15 +178,20 @@ fn peek_transfer_reference(entry: &[u8]) -> Option<&[u8]> {
     entry.get(reference_offset + 1..skip_list(reference_offset, 1)?)
 }
 
-/// Calls `visit` with each reference of `entry` that is not empty, except those of a batch's failed payments. A
-/// record that is found by a reference and has applied has therefore paid it.
-fn visit_references(entry: &[u8], receipt: ReceiptView<'_>, mut visit: impl FnMut(&[u8])) {
+/// Calls `visit` with each reference of `entry` that is not empty. Those of a batch's failed payments need
+/// `includes_failed`.
+fn visit_references(
+    entry: &[u8],
+    receipt: ReceiptView<'_>,
+    includes_failed: bool,
+    mut visit: impl FnMut(&[u8]),
+) {
     if let Some(reference) = peek_transfer_reference(entry) {
         return Some(reference).into_iter().filter(|reference| !reference.is_empty()).for_each(visit);
     }
     let Ok(transaction) = Transaction::decode(entry) else { return };
     let mut has_failed = [false; 1 << u8::BITS];
-    if receipt.get_index() != 0 {
+    if !includes_failed && receipt.get_index() != 0 {
         for event in receipt.iter_events() {
             if let Event::PaymentFailed { index, .. } = event {
                 has_failed[usize::from(index)] = true;
@@ -228,7 +242,8 @@ pub(super) fn visit_queries(
         if has_fill {
             visit(Query::Trader(envelope.wallet));
         }
-        visit_references(entry, receipt, |reference| visit(Query::Reference(reference)));
+        let includes_failed = rules_version >= FAILED_PAYMENT_INDEX_RULES_VERSION;
+        visit_references(entry, receipt, includes_failed, |reference| visit(Query::Reference(reference)));
     }
 }
 

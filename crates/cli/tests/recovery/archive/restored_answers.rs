@@ -63,7 +63,8 @@ fn a_restored_chain_refers_to_the_old_archive_which_answers_without_validators()
     assert_fails(&format!("transfer --key {key_path} --to 4 --amount 1"), "use the wallet's address");
     network.runtime.block_on(async {
         let connection = Connection::connect(&rpc_address).await.unwrap();
-        let by_reference = FindTransactions { reference: "INV-1".into(), cursor: None, limit: None };
+        let by_reference =
+            FindTransactions { reference: "INV-1".into(), cursor: None, limit: None, include_failed: false };
         for error in [
             connection
                 .read(&GetTransaction { id: id.parse().unwrap() }, ReadOptions::FINALIZED)

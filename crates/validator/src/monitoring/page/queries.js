@@ -124,12 +124,11 @@ export const QUERIES = {
   async reference(catalog, text) {
     const createReferenceTable = (records) => createRecordTable(records, catalog);
     const createList = (reference) =>
-      createRecordList(catalog, `Reference “${reference}”`, "findTransactions", { reference }, createReferenceTable, (part) => part.reference === reference);
+      createRecordList(catalog, `Reference “${reference}”`, "findTransactions", { reference, includeFailed: true }, createReferenceTable, (part) => part.reference === reference);
     const lists = (await Promise.all([...new Set([text.trim() || text, text])].map(createList))).flat();
-    // The index omits the references of a batch's failed payments.
     const absence =
       `No payment with this reference has applied up to slot ${catalog.slot}. Either it has not executed and may still apply, ` +
-      "or it failed within a payment batch, which the batch's id and the payer's history show.";
+      "or it failed within a payment batch before rules version 6, which the payer's history shows.";
     return lists.length ? lists : [createElement("p", {}, absence)];
   },
   async account(catalog, text) {
