@@ -308,8 +308,7 @@ def compute_crc32c(data: bytes) -> int:
     return checksum ^ 0xFFFF_FFFF
 
 
-@known_issue
-def test_known_issue_gateway_serves_a_forged_record_of_the_store(network: Network) -> None:
+def test_gateway_refuses_a_forged_record_of_the_store(network: Network) -> None:
     """The forged volumes come from a separate run of the same genesis."""
     [validator] = network.create_validators(1)
     store, forged_store = network.directory / "store", network.directory / "forged-store"
@@ -351,9 +350,7 @@ def test_known_issue_gateway_serves_a_forged_record_of_the_store(network: Networ
     catalog.write_bytes(content + struct.pack("<I", compute_crc32c(content)))
     staged.rename(copy)
 
-    def has_forged_record() -> bool:
-        response = post_request(gateway.address, "getTransaction", id=payment["id"])
-        return bool(response.get("result", {}).get("value"))
-
-    if poll_until(has_forged_record, TIMEOUT_SECONDS):
-        raise KnownIssueError("the gateway has returned the record of a payment that the chain lacks")
+    wait_until("the gateway serves the genuine volumes", lambda: not gateway.has_pruned(end_height))
+    response = post_request(gateway.address, "getTransaction", id=payment["id"])
+    assert response["error"]["data"]["name"] == "history_unavailable", response
+    assert gateway.has_pruned(payment_height)

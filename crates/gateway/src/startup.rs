@@ -194,6 +194,11 @@ impl Startup<'_> {
                 // Validators prune in favor of a running archive's own disk.
                 completes_history: self.is_gateway() || is_chain_ended,
                 is_chain_ended,
+                trusted_results: config
+                    .trusted_results
+                    .iter()
+                    .map(|result| (result.height, result.result_hash))
+                    .collect(),
                 ..store_config
             });
         let store = ChainStore::open(

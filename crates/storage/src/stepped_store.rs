@@ -92,6 +92,14 @@ impl SteppedStore {
         merger.remove_replaced_indexes()
     }
 
+    /// Copies the results that the history store has only in its blocks.
+    pub fn complete_result_copies(&self) -> Result<()> {
+        let (store, mut next_height) =
+            (self.store.shared.history_store.as_ref().expect("it is configured"), 1);
+        while store.complete_result_copies(&mut next_height)? {}
+        Ok(())
+    }
+
     /// Runs the scrub until `pass_count` passes have ended. The second one verifies the snapshots' content.
     pub fn run_scrub(&self, pass_count: u64) -> Result<()> {
         let (mut scrub, first_count) =

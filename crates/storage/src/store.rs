@@ -118,6 +118,10 @@ impl ChainStore {
             let (store, mut next_height) = (shared.history_store.as_ref().expect("it is configured"), 0);
             store.run_steps(&shared.stop, || store.store_snapshot(shared, &mut next_height).map(|()| false))
         })?;
+        self.spawn_thread("storage-results", |shared| {
+            let (store, mut next_height) = (shared.history_store.as_ref().expect("it is configured"), 1);
+            store.run_steps(&shared.stop, || store.complete_result_copies(&mut next_height))
+        })?;
         self.spawn_thread("storage-merge", |shared| {
             let store = shared.history_store.as_ref().expect("it is configured");
             let mut merger = IndexMerger::new(store, &shared.stop);

@@ -43,7 +43,7 @@ impl Shared {
             None => self.read_finalized(
                 height,
                 |volume, row| Ok(volume.files.read_metadata(row)?.summary),
-                |reader| Ok(reader.read_head(height)?.summary),
+                |_, head| Ok(head.summary),
             )?,
         };
         let is_median = summary.header.get_time_ms().is_none();

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use mesa_types::{AccountId, Confirmation, ReceiptList, WalletId};
 
 use super::keys::{IndexScan, Query};
-use super::sealed::BlockReader;
 use super::sealed::reader::SealedView;
+use super::sealed::{BlockHead, BlockReader};
 use super::volume::Volume;
 use crate::chain::{Chain, ChainEntry};
 use crate::error::{Result, StorageError};
@@ -210,7 +210,7 @@ impl ChainStore {
             height,
             read_recent,
             |volume, row| volume.read_verified_block(row),
-            |reader| reader.read_block(height),
+            |reader, head| reader.read_content(height, head),
         )
     }
 
@@ -220,7 +220,9 @@ impl ChainStore {
             height,
             |entry| Ok(copy_block_without_receipts(entry)),
             |volume, row| volume.files.read_block_without_receipts(row, volume.files.read_metadata(row)?),
-            |reader| Ok(StoredBlock { receipts: ReceiptList::default(), ..reader.read_block(height)? }),
+            |reader, head| {
+                Ok(StoredBlock { receipts: ReceiptList::default(), ..reader.read_content(height, head)? })
+            },
         )
     }
 
@@ -250,8 +252,8 @@ impl ChainStore {
             |volume, row| {
                 volume.files.read_receipts(row).map(|(metadata, receipts)| (metadata.summary, receipts))
             },
-            |reader| {
-                let StoredBlock { block, result, receipts, .. } = reader.read_block(height)?;
+            |reader, head| {
+                let StoredBlock { block, result, receipts, .. } = reader.read_content(height, head)?;
                 Ok((BlockSummary { header: *block.get_header(), result }, receipts))
             },
         )
@@ -282,7 +284,7 @@ impl ChainStore {
                 }
                 false => Ok(None),
             },
-            |reader| reader.read_record(location),
+            |reader, head| reader.read_record(head, index),
         );
         Ok(record?.flatten())
     }
@@ -340,7 +342,7 @@ impl ChainStore {
         height: u64,
         read_recent: impl FnOnce(&ChainEntry) -> Result<T>,
         read_stored: impl FnOnce(&Volume, &super::Row) -> Result<T>,
-        read_sealed: impl FnOnce(&mut BlockReader<'_>) -> Result<T>,
+        read_sealed: impl FnOnce(&mut BlockReader<'_>, BlockHead) -> Result<T>,
     ) -> Result<Option<T>> {
         let chain = self.shared.load_chain();
         if (1..=chain.anchor.height).contains(&height) {
@@ -356,7 +358,7 @@ impl ChainStore {
             |volume, row| {
                 volume.files.read_metadata(row).map(|metadata| (metadata.summary, metadata.confirmation))
             },
-            |reader| reader.read_head(height).map(|head| (head.summary, head.confirmation)),
+            |_, head| Ok((head.summary, head.confirmation)),
         )
     }
 
@@ -479,7 +481,7 @@ impl Shared {
         &self,
         height: u64,
         read_stored: impl FnOnce(&Volume, &super::Row) -> Result<T>,
-        read_sealed: impl FnOnce(&mut BlockReader<'_>) -> Result<T>,
+        read_sealed: impl FnOnce(&mut BlockReader<'_>, BlockHead) -> Result<T>,
     ) -> Result<T> {
         let result = self.read_linked_row(height, read_stored);
         if matches!(result, Err(StorageError::HistoryUnavailable { .. }))

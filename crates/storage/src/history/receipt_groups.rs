@@ -4,7 +4,7 @@
 //! because a reader accepts them only if they hash to the block's `receipts_hash`. Earlier releases wrote none, and
 //! a trim can remove those of the first block.
 
-use mesa_types::merkle::{ARITY, hash_node};
+use mesa_types::merkle::{ARITY, DEPTH, hash_node};
 use mesa_types::{Hash, ReceiptList};
 
 use super::row::{CHUNK_RECEIPTS, Row};
@@ -39,13 +39,24 @@ pub(super) fn compute_group_nodes(receipts: &ReceiptList) -> Vec<Hash> {
     if receipts.len() < MIN_BLOCK_RECEIPTS {
         return Vec::new();
     }
-    let hash_level = |nodes: Vec<Hash>| {
-        let hash_children = |children: &[Hash]| {
-            hash_node(&std::array::from_fn(|index| children.get(index).copied().unwrap_or_default()))
-        };
-        Vec::from_iter(nodes.chunks(ARITY).map(hash_children))
+    hash_groups(receipts.iter().map(|receipt| receipt.as_bytes()))
+}
+
+fn hash_level(nodes: Vec<Hash>) -> Vec<Hash> {
+    let hash_children = |children: &[Hash]| {
+        hash_node(&std::array::from_fn(|index| children.get(index).copied().unwrap_or_default()))
     };
-    hash_level(hash_level(receipts.iter().map(|receipt| Hash::digest(&[receipt.as_bytes()])).collect()))
+    nodes.chunks(ARITY).map(hash_children).collect()
+}
+
+/// Returns the node above each group of the encoded `receipts`.
+pub(super) fn hash_groups<'a>(receipts: impl Iterator<Item = &'a [u8]>) -> Vec<Hash> {
+    hash_level(hash_level(receipts.map(|receipt| Hash::digest(&[receipt])).collect()))
+}
+
+/// Whether `nodes` are those above the groups of a block with `receipts_hash`.
+pub(super) fn has_receipts_hash(nodes: &[Hash], receipts_hash: Hash) -> bool {
+    (2..DEPTH).fold(nodes.to_vec(), |nodes, _| hash_level(nodes)) == [receipts_hash]
 }
 
 impl Volume {

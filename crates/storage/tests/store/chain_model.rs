@@ -46,6 +46,10 @@ impl Random {
     }
 }
 
+pub fn compute_receipts_hash(receipts: &ReceiptList) -> Hash {
+    merkle::compute_root(receipts.iter().map(|receipt| Hash::digest(&[receipt.as_bytes()])).collect())
+}
+
 pub struct ChainModel {
     /// `blocks[height - 1]`.
     blocks: Vec<Arc<ExecutedBlock>>,
@@ -133,6 +137,18 @@ impl ChainModel {
                 BlockResult { parent_result_hash: parent.compute_hash(), block_id, receipts_hash, ..parent };
             self.blocks.push(Arc::new(ExecutedBlock { block, result, receipts, delta: Arc::default() }));
             self.states.push(self.states[height as usize - 1].clone());
+        }
+        self
+    }
+
+    /// Gives each result the hash of its receipts.
+    pub fn with_receipts_hashes(mut self) -> Self {
+        for index in 0..self.blocks.len() {
+            let (parent_result_hash, executed) =
+                (self.get_result(index as u64).compute_hash(), &self.blocks[index]);
+            let receipts_hash = compute_receipts_hash(&executed.receipts);
+            let result = BlockResult { parent_result_hash, receipts_hash, ..executed.result };
+            self.blocks[index] = Arc::new(ExecutedBlock { result, ..(**executed).clone() });
         }
         self
     }

@@ -6,6 +6,7 @@ mod diff_snapshots;
 mod earlier_builds;
 mod false_reports;
 mod fixture;
+mod forged_store;
 mod full_disk;
 mod history;
 mod history_store;

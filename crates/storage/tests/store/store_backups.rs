@@ -61,28 +61,35 @@ fn a_restarted_writer_serves_an_older_copy_before_the_rollback_is_accepted() {
     assert!(objects.0.lock().objects == backup);
 }
 
-/// Returns a new reader that has polled a backup whose catalogs end at height 8,400, and whose blocks end at 4,800.
-fn start_reader_of_incomplete_backup() -> (ChainModel, SteppedNode) {
+/// Returns a new reader that has polled a backup whose catalogs end at height 8,400, and whose `incomplete_prefixes` end at
+/// 4,800. It trusts the results at `trusted_heights`.
+fn start_reader_of_incomplete_backup(
+    incomplete_prefixes: &[&str],
+    trusted_heights: &[u64],
+) -> (ChainModel, SteppedNode) {
     let (model, objects) = (ChainModel::new(10, 3).with_idle_blocks(8_500), MemoryObjects::new(0));
     let config =
         HistoryStoreConfig { page_bytes: 1 << 14, pack_bytes: 1 << 20, ..objects.build_config(1_200) };
     let writer = SteppedNode::start_writer(&model, config);
     writer.finalize_to(&model, 4_800).seal_and_merge();
-    let copied_names = objects.list_objects("blocks");
+    let copied_names = objects.list_objects("");
     writer.finalize_to(&model, 8_400).seal_and_merge();
-    objects.0.lock().objects.retain(|name, _| !name.starts_with("blocks") || copied_names.contains(name));
+    let is_complete = |name: &str| !incomplete_prefixes.iter().any(|prefix| name.starts_with(prefix));
+    objects.0.lock().objects.retain(|name, _| is_complete(name) || copied_names.contains(name));
 
-    let reader = SteppedNode::start_reader(&model, &objects, 8_500);
-    let store = &reader.stepped.store;
-    let hashes = [4_096, 8_192].map(|height| (height, model.get_block(height).result.compute_hash()));
-    store.get_checkpoints().store_hashes(hashes);
+    let find_entry = |height: &u64| (*height, model.get_block(*height).result.compute_hash());
+    let trusted_results = trusted_heights.iter().map(find_entry).collect();
+    let history_store =
+        Some(HistoryStoreConfig { trusted_results, cache_bytes: 0, ..HistoryStoreConfig::new(objects) });
+    let reader = SteppedNode::start(&model, 8_500, StoreConfig { history_store, ..build_config() });
+    reader.stepped.store.get_checkpoints().store_hashes([4_096, 8_192].iter().map(find_entry));
     reader.stepped.run_sealing().unwrap();
     (model, reader)
 }
 
 #[test]
 fn a_backup_without_its_last_volumes_is_linked_at_a_lower_checkpoint() {
-    let (model, reader) = start_reader_of_incomplete_backup();
+    let (model, reader) = start_reader_of_incomplete_backup(&["blocks", "results"], &[]);
     let store = &reader.stepped.store;
     // Later polls report the damage, and keep the link.
     assert!(reader.stepped.run_sealing().unwrap_err().is_damage());
@@ -93,11 +100,15 @@ fn a_backup_without_its_last_volumes_is_linked_at_a_lower_checkpoint() {
 }
 
 #[test]
-#[should_panic(expected = "the backup's block 4800 is not served")]
-fn known_issue_a_new_gateway_serves_no_block_above_the_last_checkpoint_of_a_backup() {
-    let (_, reader) = start_reader_of_incomplete_backup();
-    let error = reader.stepped.store.read_block(4_800).err();
-    assert!(error.is_none(), "the backup's block 4800 is not served: {error:?}");
+fn the_result_copies_or_a_trusted_result_link_the_last_blocks_of_a_backup() {
+    for (prefixes, trusted_heights) in [(&["blocks"][..], &[][..]), (&["blocks", "results"], &[4_800])] {
+        let (model, reader) = start_reader_of_incomplete_backup(prefixes, trusted_heights);
+        let store = &reader.stepped.store;
+        for height in [4_097, 4_800] {
+            assert_eq!(store.read_block(height).unwrap().unwrap().result, model.get_block(height).result);
+        }
+        assert!(matches!(store.read_block(4_801), Err(StorageError::HistoryUnavailable { .. })));
+    }
 }
 
 #[test]

@@ -17,13 +17,13 @@ use mesa_types::{
 };
 
 use super::HistoryStore;
-use super::catalog::Segment;
+use super::catalog::{Catalog, Segment};
 use super::tree::{CompressedPage, Key, Leaf, PageReference, PageStore, TreeCursor, TreeWriter};
 use crate::error::Result;
 use crate::files::encode;
-use crate::history::receipt_groups::compute_group_nodes;
+use crate::history::receipt_groups::{compute_group_nodes, has_receipts_hash, hash_groups};
 use crate::history::row::CHUNK_RECEIPTS;
-use crate::{BlockSummary, ChainPosition, ReceiptLocation, StoredBlock, TransactionRecord};
+use crate::{BlockSummary, ChainPosition, ReceiptGroup, StoredBlock, TransactionRecord};
 
 const ID_BYTES: usize = size_of::<TransactionId>();
 const MAX_SIGNER_COUNT: usize = 32;
@@ -149,6 +149,14 @@ pub(crate) struct BlockReader<'a> {
     catalog_number: Option<u64>,
 }
 
+impl HistoryStore {
+    /// Returns a cached reader of the segment that has `height`.
+    pub(super) fn open_block_reader(&self, catalog: &Catalog, height: u64) -> Result<BlockReader<'_>> {
+        let cursor = TreeCursor::open_cached(&self.pages, catalog.find_segment(height)?.blocks);
+        Ok(BlockReader::new(cursor, self).with_fallback(catalog.number))
+    }
+}
+
 impl<'a> BlockReader<'a> {
     pub(super) fn new(cursor: TreeCursor<'a>, store: &'a HistoryStore) -> Self {
         Self { root: cursor.root, cursor, store, cursor_heights: 0..u64::MAX, catalog_number: None }
@@ -204,7 +212,7 @@ impl<'a> BlockReader<'a> {
     }
 
     /// Reads the receipts at `indexes`, which are in one chunk, with their entries.
-    pub fn read_records(&mut self, head: &BlockHead, indexes: Range<u32>) -> Result<Vec<TransactionRecord>> {
+    fn read_records(&mut self, head: &BlockHead, indexes: Range<u32>) -> Result<Vec<TransactionRecord>> {
         let BlockSummary { header, result } = head.summary;
         let (slot, height, timestamp_ms) = (header.slot, header.height, header.timestamp_ms);
         let block = ChainPosition { slot, height, block_id: result.block_id, timestamp_ms };
@@ -237,17 +245,45 @@ impl<'a> BlockReader<'a> {
         })
     }
 
-    pub fn read_record(
-        &mut self,
-        ReceiptLocation { height, index }: ReceiptLocation,
-    ) -> Result<Option<TransactionRecord>> {
-        let head = self.read_head(height)?;
-        Ok(self.read_records(&head, index..index.saturating_add(1))?.pop())
+    /// Reads the group of the receipt at `index`.
+    pub fn read_group(&mut self, head: &BlockHead, index: u32) -> Result<Vec<TransactionRecord>> {
+        let start = index - index % ReceiptGroup::RECEIPT_COUNT as u32;
+        self.read_records(head, start..start.saturating_add(ReceiptGroup::RECEIPT_COUNT as u32))
+    }
+
+    /// Reads one record, whose receipt is verified against the result in `head`.
+    pub fn read_record(&mut self, head: BlockHead, index: u32) -> Result<Option<TransactionRecord>> {
+        let (group, BlockSummary { header, result }) = (self.read_group(&head, index)?, head.summary);
+        if self.store.compute_receipts_hash.is_some() && !group.is_empty() {
+            let nodes = hash_groups(group.iter().map(|record| &record.receipt[..]));
+            // A small block has no nodes, so all of it is hashed.
+            if head.group_nodes.get(index as usize / ReceiptGroup::RECEIPT_COUNT) != nodes.first()
+                || !has_receipts_hash(&head.group_nodes, result.receipts_hash)
+            {
+                let (stored, position) = (self.read_content(header.height, head)?, group[0].block);
+                let entry = Bytes::copy_from_slice(
+                    stored.block.iter_entries().nth(index as usize).unwrap_or_default(),
+                );
+                let receipt = stored.receipts.get(index as usize).map(|receipt| receipt.as_bytes().to_vec());
+                return Ok(receipt.map(|receipt| TransactionRecord {
+                    block: position,
+                    index,
+                    entry,
+                    receipt,
+                }));
+            }
+        }
+        Ok(group.into_iter().find(|record| record.index == index))
     }
 
     /// Reads a block, which is verified against its result.
     pub fn read_block(&mut self, height: u64) -> Result<StoredBlock> {
         let head = self.read_head(height)?;
+        self.read_content(height, head)
+    }
+
+    /// Like [`Self::read_block`], with the block's `head`.
+    pub fn read_content(&mut self, height: u64, head: BlockHead) -> Result<StoredBlock> {
         let (mut payload, mut receipts) = (PayloadBuilder::default(), ReceiptList::default());
         for start in (0..head.receipt_count).step_by(CHUNK_RECEIPTS) {
             for record in self.read_records(&head, start..start + CHUNK_RECEIPTS as u32)? {
@@ -258,13 +294,13 @@ impl<'a> BlockReader<'a> {
             }
         }
         let BlockSummary { header, result } = head.summary;
-        let has_receipts_hash = self
+        let are_receipts_intact = self
             .store
             .compute_receipts_hash
             .is_none_or(|compute_hash| compute_hash(&receipts) == result.receipts_hash);
         match Block::new(&self.store.chain_id, header, payload.finish()) {
             Ok(block)
-                if has_receipts_hash && (header.height, block.get_id()) == (height, result.block_id) =>
+                if are_receipts_intact && (header.height, block.get_id()) == (height, result.block_id) =>
             {
                 Ok(StoredBlock { block, result, receipts, confirmation: head.confirmation })
             }

@@ -10,6 +10,7 @@
 //!   receipts. A receipt's id is omitted if it is its transaction's hash.
 //! - `index/FIRST-END-NONCE/NUMBER`: the pages of a tree of `key:56 bits, height:48 bits, receipt index:24 bits`. A
 //!   writer removes a replaced index after one to two minutes.
+//! - `results/*/FIRST-END`: a second copy of the results of those heights, without a header or compression.
 //! - `snapshots/HEIGHT`: the root of a tree with the encoding of a snapshot, whose pages are below `blocks/`.
 //! - `rollbacks/NUMBER`: an empty object, with which the operator accepts the loss of the newest catalogs.
 //!

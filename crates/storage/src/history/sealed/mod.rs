@@ -6,9 +6,11 @@ mod blocks;
 mod catalog;
 mod concurrency;
 mod index;
+mod links;
 pub(crate) mod merge;
 pub(crate) mod objects;
 pub(crate) mod reader;
+mod results;
 mod rollback;
 mod scrub;
 mod sealing;
@@ -24,9 +26,10 @@ use mesa_types::{ChainId, Hash};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 
-pub(super) use self::blocks::BlockReader;
+pub(super) use self::blocks::{BlockHead, BlockReader};
 use self::catalog::Catalog;
 use self::concurrency::ThreadBudget;
+use self::links::LinkCache;
 use self::objects::{HistoryStoreConfig, HistoryStoreStatus};
 use self::rollback::CatalogWatermark;
 use self::tree::PageStore;
@@ -57,6 +60,7 @@ pub(crate) struct HistoryStore {
     earlier_catalogs: Cache<Hash, Arc<Catalog>>,
     /// A catalog, and the height up to which it is known to have this node's chain.
     linked: Mutex<(Arc<Catalog>, u64)>,
+    links: LinkCache,
     /// Only on an ended chain, those of the recovery's sources.
     source_checkpoints: Option<Checkpoints>,
     failure_count: AtomicU64,
@@ -94,6 +98,7 @@ impl HistoryStore {
             linked: Mutex::new((catalog.clone(), 0)),
             catalog: Mutex::new(catalog),
             watermark,
+            links: LinkCache::new(),
             earlier_catalogs: Cache::new(CACHED_CATALOG_COUNT),
             failure_count: AtomicU64::default(),
             warning_time: Mutex::default(),

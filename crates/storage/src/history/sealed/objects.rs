@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use mesa_types::Hash;
 
 /// Immutable objects whose names have `/` as a separator. Each call blocks, for a bounded time.
 pub trait ObjectStore: Debug + Send + Sync {
@@ -35,6 +36,8 @@ pub struct HistoryStoreConfig {
     pub completes_history: bool,
     /// Whether a recovery has ended the chain, so that the store can end with blocks of another fork.
     pub is_chain_ended: bool,
+    /// The operator's result hashes, by height. They link stored blocks that no checkpoint follows.
+    pub trusted_results: Vec<(u64, Hash)>,
     /// Whether a block is pruned only after it was read back from the store.
     pub limits_pruning: bool,
     /// A volume is sealed once this many blocks are finalized above the store.
@@ -72,6 +75,7 @@ impl HistoryStoreConfig {
             serves_reads: true,
             completes_history: false,
             is_chain_ended: false,
+            trusted_results: Vec::new(),
             limits_pruning: false,
             volume_blocks: 16_384,
             volume_index_entries: 1 << 23,

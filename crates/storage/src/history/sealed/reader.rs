@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use super::HistoryStore;
-use super::blocks::BlockReader;
+use super::blocks::{BlockHead, BlockReader};
 use super::catalog::{Catalog, Segment};
 use super::index::{build_entry, find_entries, get_location};
 use super::tree::TreeCursor;
@@ -19,6 +19,7 @@ use crate::{ReceiptGroup, ReceiptLocation, TransactionRecord};
 #[derive(Clone)]
 pub(crate) struct SealedView<'a> {
     store: &'a HistoryStore,
+    shared: &'a Shared,
     catalog: Arc<Catalog>,
     pub end_height: u64,
 }
@@ -28,7 +29,7 @@ impl Shared {
     pub fn get_sealed_view(&self) -> Option<SealedView<'_>> {
         let store = self.history_store.as_ref().filter(|store| store.get_config().serves_reads)?;
         let (catalog, height) = store.linked.lock().clone();
-        Some(SealedView { store, catalog, end_height: height + 1 })
+        Some(SealedView { store, shared: self, catalog, end_height: height + 1 })
     }
 
     /// Returns the ranges of finalized heights that neither the disk nor the history store serves, ascending.
@@ -55,21 +56,28 @@ impl SealedView<'_> {
         self.store.read_threads.map_items(items, map)
     }
 
-    /// Calls `read` with a reader of the block at `height`.
+    /// Calls `read` with a reader and the head of the block at `height`, whose header and result are the chain's.
     pub fn read_height<T>(
         &self,
         height: u64,
-        read: impl FnOnce(&mut BlockReader<'_>) -> Result<T>,
+        read: impl FnOnce(&mut BlockReader<'_>, BlockHead) -> Result<T>,
     ) -> Result<T> {
-        let cursor = TreeCursor::open_cached(&self.store.pages, self.catalog.find_segment(height)?.blocks);
-        let mut reader = BlockReader::new(cursor, self.store).with_fallback(self.catalog.number);
-        self.run_read(&(height..height + 1), || read(&mut reader))
+        let mut reader = self.store.open_block_reader(&self.catalog, height)?;
+        self.run_read(&(height..height + 1), || {
+            let head = reader.read_head(height)?;
+            self.store.verify_summary(
+                self.shared,
+                &self.catalog,
+                (height, self.end_height - 1),
+                &head.summary,
+            )?;
+            read(&mut reader, head)
+        })
     }
 
     pub fn read_timestamps(&self, heights: Range<u64>) -> Result<Vec<u64>> {
-        let read_timestamp = |&height: &u64| {
-            self.read_height(height, |reader| Ok(reader.read_head(height)?.summary.header.timestamp_ms))
-        };
+        let read_timestamp =
+            |&height: &u64| self.read_height(height, |_, head| Ok(head.summary.header.timestamp_ms));
         self.map_concurrently(&Vec::from_iter(heights), read_timestamp).into_iter().collect()
     }
 
@@ -78,11 +86,9 @@ impl SealedView<'_> {
         &self,
         ReceiptLocation { height, index }: ReceiptLocation,
     ) -> Option<ReceiptGroup> {
-        let group = self.read_height(height, |reader| {
-            let (head, count) = (reader.read_head(height)?, ReceiptGroup::RECEIPT_COUNT as u32);
-            let start = index - index % count;
-            let records = reader.read_records(&head, start..start.saturating_add(count))?;
-            let receipts = records.into_iter().map(|record| record.receipt).collect();
+        let group = self.read_height(height, |reader, head| {
+            let receipts =
+                reader.read_group(&head, index)?.into_iter().map(|record| record.receipt).collect();
             Ok(ReceiptGroup {
                 summary: head.summary,
                 receipts,
@@ -95,8 +101,8 @@ impl SealedView<'_> {
     /// Reads the receipts that the index lists at `locations`.
     pub fn read_records(&self, locations: &[ReceiptLocation]) -> Vec<Result<TransactionRecord>> {
         self.map_concurrently(locations, |&location| {
-            self.read_height(location.height, |reader| {
-                let record = reader.read_record(location)?;
+            self.read_height(location.height, |reader, head| {
+                let record = reader.read_record(head, location.index)?;
                 record.ok_or_else(|| reader.describe_damage(location.height, "it lacks an indexed receipt"))
             })
         })

@@ -87,7 +87,7 @@ impl HistoryStore {
         if shared.get_history_height() + 1 < heights.end {
             return Ok(None);
         }
-        let (mut entries, mut result_hash) = (Vec::new(), catalog.last_result_hash);
+        let (mut entries, mut results, mut result_hash) = (Vec::new(), Vec::new(), catalog.last_result_hash);
         let (end_height, blocks) = self.write_blocks(shared, heights, |outline| {
             let BlockSummary { header, result } = outline.summary;
             let (parent_height, expected) = (header.height - 1, result.parent_result_hash);
@@ -95,11 +95,14 @@ impl HistoryStore {
                 return Err(describe_other_chain(parent_height, result_hash, expected));
             }
             result_hash = result.compute_hash();
+            results.push(result);
             entries.extend(outline.index_entries);
             Ok(entries.len() < config.volume_index_entries)
         })?;
         let heights = first_height..end_height;
-        let index = IndexWriter::write_index(&self.pages, &heights, entries)
+        let index = self
+            .write_results(first_height, &results)
+            .and_then(|()| IndexWriter::write_index(&self.pages, &heights, entries))
             .inspect_err(|_| _ = self.pages.remove_packs(&blocks.prefix))?;
         let segment = Segment { heights, level: 0, blocks, index, is_index_damaged: false };
         Ok(Some(WrittenVolume { segment, parent_hash: catalog.last_result_hash, result_hash }))

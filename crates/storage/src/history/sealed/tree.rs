@@ -180,13 +180,19 @@ impl PageStore {
         self.is_unreachable.fetch_or(!error.is_damage(), Ordering::Relaxed);
     }
 
+    pub fn check_reachable(&self) -> Result<()> {
+        match self.is_unreachable.load(Ordering::Relaxed) {
+            true => {
+                Err(ErrorKind::HostUnreachable.into()).add_context("read", Path::new("the history store"))
+            }
+            false => Ok(()),
+        }
+    }
+
     /// The threads that need one page take turns, so each would otherwise wait for the timeouts of those before it.
     fn read_cached_page(&self, reference: &PageReference) -> Result<Page> {
         self.cache.get_or_insert_with(&reference.hash, || {
-            if self.is_unreachable.load(Ordering::Relaxed) {
-                return Err(ErrorKind::HostUnreachable.into())
-                    .add_context("read", Path::new(&reference.format_name()));
-            }
+            self.check_reachable()?;
             self.read_page(reference).inspect_err(|error| self.note_failure(error))
         })
     }

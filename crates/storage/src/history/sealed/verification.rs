@@ -29,14 +29,16 @@ pub(super) fn describe_other_chain(height: u64, actual: Hash, expected: Hash) ->
 
 /// Returns the descending heights up to `last_height` at which to compare the store with the own chain. The distance
 /// between the shared checkpoints grows, so their number is logarithmic.
-fn list_link_heights(last_height: u64) -> Vec<u64> {
+fn list_link_heights(last_height: u64, trusted_results: &[(u64, Hash)]) -> Vec<u64> {
     let last_number = last_height / SHARED_CHECKPOINT_INTERVAL;
     let shared_heights = std::iter::successors(Some(0), |distance| Some(distance + 1 + distance / 16))
         .take_while(|distance| *distance < last_number)
         .map(|distance| (last_number - distance) * SHARED_CHECKPOINT_INTERVAL);
     let heights =
         [last_height, last_height - last_height % CHECKPOINT_INTERVAL].into_iter().chain(shared_heights);
-    let mut heights = Vec::from_iter(heights.filter(|height| *height > 0));
+    let heights = heights.chain(trusted_results.iter().map(|(height, _)| *height));
+    let mut heights = Vec::from_iter(heights.filter(|height| (1..=last_height).contains(height)));
+    heights.sort_unstable_by_key(|height| !height);
     heights.dedup();
     heights
 }
@@ -119,26 +121,12 @@ impl<'a> StoreVerifier<'a> {
         Ok((linked_height, catalog))
     }
 
-    fn find_own_result_hash(&self, height: u64) -> Option<Hash> {
-        let read_result = |height| {
-            self.shared
-                .read_linked_row(height, |volume, row| Ok(volume.files.read_metadata(row)?.summary.result))
-                .ok()
-        };
-        (read_result(height).map(|result| result.compute_hash()))
-            .or_else(|| Some(read_result(height + 1)?.parent_result_hash))
-            .or_else(|| self.shared.history.checkpoints.find_hash(height))
-    }
-
     /// Returns a height at which the store has this node's result, or 0. A writer seals only a hash chain, so the lower
     /// blocks are then this node's too.
     fn find_linked_height(&self, catalog: &Catalog) -> Result<u64> {
         let last_height = catalog.get_last_height().min(self.shared.get_history_height());
-        let find_hash = |height| {
-            self.find_own_result_hash(height)
-                .or_else(|| self.store.source_checkpoints.as_ref()?.find_hash(height))
-        };
-        let mut own_hashes = list_link_heights(last_height)
+        let find_hash = |height| self.store.find_trusted_hash(self.shared, height);
+        let mut own_hashes = list_link_heights(last_height, &self.store.get_config().trusted_results)
             .into_iter()
             .filter_map(|height| Some((height, find_hash(height)?)));
         let Some((height, expected)) = own_hashes.next() else {
@@ -185,9 +173,14 @@ impl<'a> StoreVerifier<'a> {
         if height == catalog.get_last_height() {
             return Ok(catalog.last_result_hash);
         }
-        let cursor = TreeCursor::open_cached(&self.store.pages, catalog.find_segment(height)?.blocks);
-        let mut reader = BlockReader::new(cursor, self.store).with_fallback(catalog.number);
-        Ok(reader.read_head(height)?.summary.result.compute_hash())
+        let result = match self.store.open_block_reader(catalog, height)?.read_head(height) {
+            // A backup can have the results of the blocks that it lacks, which link the earlier ones.
+            Err(error) if error.is_damage() && self.store.get_config().serves_reads => {
+                self.store.read_result_copies(&(height..height + 1))?[0].ok_or(error)?
+            }
+            head => head?.summary.result,
+        };
+        Ok(result.compute_hash())
     }
 
     /// Returns the highest height below `end_height` at which the store has this node's result. A fork of an ended chain
@@ -196,7 +189,7 @@ impl<'a> StoreVerifier<'a> {
         let (mut heights, mut common_height) = (1..end_height, None);
         while !heights.is_empty() {
             let height = heights.start.midpoint(heights.end);
-            match self.find_own_result_hash(height) {
+            match self.shared.find_own_result_hash(height) {
                 Some(expected) if self.read_stored_result_hash(catalog, height)? != expected => {
                     heights.end = height
                 }
@@ -293,7 +286,7 @@ impl<'a> StoreVerifier<'a> {
     fn verify_block(&self, reader: &mut BlockReader<'_>, height: u64) -> Result<usize> {
         let stored = reader.read_block(height)?;
         let actual = stored.result.compute_hash();
-        match self.find_own_result_hash(height) {
+        match self.shared.find_own_result_hash(height) {
             Some(expected) if expected != actual => Err(describe_other_chain(height, actual, expected)),
             _ => Ok(stored.receipts.len()),
         }

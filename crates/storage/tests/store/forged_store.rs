@@ -1,0 +1,111 @@
+//! Readers of a history store whose writer is dishonest, and the reads that link its blocks.
+
+use std::sync::Arc;
+
+use mesa_storage::*;
+use mesa_types::{AccountId, Event, Hash, WalletId};
+
+use crate::chain_model::*;
+use crate::history_store::{SteppedNode, list_answers};
+use crate::memory_objects::MemoryObjects;
+
+/// It follows a catalog's magic number, version, chain id and number.
+const LAST_RESULT_HASH_OFFSET: usize = 52;
+
+fn seal_blocks(model: &ChainModel, volume_blocks: u64, last_height: u64) -> Arc<MemoryObjects> {
+    let objects = MemoryObjects::new(0);
+    let config = HistoryStoreConfig { volume_index_entries: 1 << 20, ..objects.build_config(volume_blocks) };
+    SteppedNode::start_writer(model, config).finalize_to(model, last_height).seal_and_merge();
+    objects
+}
+
+fn replace_last_result_hash(objects: &MemoryObjects, hash: Hash) {
+    let name = objects.list_objects("catalogs").pop().unwrap();
+    let objects = &mut objects.0.lock().objects;
+    let mut bytes = objects[&name][..objects[&name].len() - 4].to_vec();
+    bytes[LAST_RESULT_HASH_OFFSET..][..32].copy_from_slice(&hash.0);
+    bytes.extend(crc_fast::crc32_iscsi(&bytes).to_le_bytes());
+    objects.insert(name, bytes.into());
+}
+
+fn is_unavailable<T>(result: &Result<T>) -> bool {
+    matches!(result, Err(StorageError::HistoryUnavailable { .. }))
+}
+
+#[test]
+fn no_block_of_another_chain_is_served_below_a_genuine_catalog_hash() {
+    let (model, fork) = (ChainModel::new(70, 6), ChainModel::new(70, 5));
+    let genuine_objects = seal_blocks(&model, 5, 60).0.lock().objects.clone();
+    for result_copies in ["forged", "absent", "genuine"] {
+        let objects = seal_blocks(&fork, 5, 60);
+        replace_last_result_hash(&objects, model.get_block(60).result.compute_hash());
+        if result_copies != "forged" {
+            objects.remove_objects("results").unwrap();
+        }
+        if result_copies == "genuine" {
+            let copies = genuine_objects.clone().into_iter().filter(|(name, _)| name.starts_with("results"));
+            objects.0.lock().objects.extend(copies);
+        }
+        let reader = SteppedNode::start_reader(&model, &objects, 60);
+        reader.stepped.run_sealing().unwrap();
+        let store = &reader.stepped.store;
+        assert_eq!(store.get_history_store_status().unwrap().height, 60);
+        for answer in list_answers(store, &fork, 60) {
+            assert!(is_unavailable(&answer) || matches!(answer.as_deref(), Ok("None" | "[]")), "{answer:?}");
+        }
+    }
+}
+
+#[test]
+fn a_forged_receipt_of_a_genuine_block_is_not_served() {
+    let build_model = || ChainModel::new(30, 300).with_receipts_hashes();
+    let model = build_model();
+    let forged = (1..=10).fold(build_model(), |forged, height| {
+        forged.with_block_events(height, &[Event::WalletOpened { wallet: WalletId(1) }])
+    });
+    let objects = seal_blocks(&forged, 5, 20);
+    let config = StoreConfig {
+        history_store: Some(HistoryStoreConfig::new(objects)),
+        compute_receipts_hash: Some(compute_receipts_hash),
+        ..build_config()
+    };
+    let reader = SteppedNode::start(&model, 20, config);
+    reader.stepped.run_sealing().unwrap();
+    let get_last_index = |height| model.get_block(height).block.get_entry_count() as u32;
+    // Only large blocks have Merkle nodes.
+    assert!((1..=10).any(|height| get_last_index(height) < 100));
+    assert!((1..=10).any(|height| get_last_index(height) > 150));
+    for height in 1..=20 {
+        let record =
+            reader.stepped.store.read_record(ReceiptLocation { height, index: get_last_index(height) });
+        assert_eq!(is_unavailable(&record), height <= 10, "height {height} has {record:?}");
+    }
+    let (level, heights) = (ReadLevel::Finalized, 11..=20);
+    let request = PageRequest { level, heights, cursor: None, is_descending: false, limit: 100 };
+    assert_eq!(reader.stepped.store.list_by_account(AccountId(0), &request).unwrap().records.len(), 100);
+}
+
+#[test]
+fn a_writer_adds_the_result_copies_that_spare_a_reader_one_read_per_block() {
+    let model = ChainModel::new(10, 3).with_idle_blocks(8_500);
+    let objects = seal_blocks(&model, 1_200, 8_400);
+    let count_first_reads = || {
+        let reader = SteppedNode::start_reader(&model, &objects, 8_400);
+        reader.stepped.run_sealing().unwrap();
+        let store = &reader.stepped.store;
+        objects.0.lock().request_count = 0;
+        assert_eq!(store.read_block(5).unwrap().unwrap().result, model.get_block(5).result);
+        // The reader had no checkpoint, and keeps those that it has derived.
+        assert_eq!(store.get_checkpoints().find_hash(256), Some(model.get_block(256).result.compute_hash()));
+        objects.0.lock().request_count
+    };
+    assert!(count_first_reads() < 40);
+
+    // Release 0.4.0 writes no copies.
+    objects.remove_objects("results/0000000000000001").unwrap();
+    assert!(count_first_reads() > 4_000);
+    let config = StoreConfig { history_store: Some(objects.build_config(1_200)), ..build_config() };
+    let writer = SteppedNode::start(&model, 8_400, config);
+    writer.stepped.run_sealing().and_then(|()| writer.stepped.complete_result_copies()).unwrap();
+    assert!(count_first_reads() < 40);
+}
