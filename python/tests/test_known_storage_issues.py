@@ -280,8 +280,7 @@ def read_sealed_height(store: Path) -> int:
     return read_segments(catalogs[-1])[-1][1] - 1 if catalogs else 0
 
 
-@known_issue
-def test_known_issue_own_store_stops_after_an_outage_beyond_the_retention(network: Network) -> None:
+def test_own_store_continues_after_an_outage_beyond_the_retention(network: Network) -> None:
     *others, writer = network.create_validators(4)
     store = network.directory / "own-store"
     for node in others:
@@ -292,11 +291,9 @@ def test_known_issue_own_store_stops_after_an_outage_beyond_the_retention(networ
     missed_height = network.prune_next_blocks(others)
     network.start_node(writer, *PRUNING_SETTINGS, format_store_setting(store))
     writer.wait_for_height(missed_height)
-    writer.wait_for_blocks(3 * RETENTION_BLOCKS)
-    if read_sealed_height(store) < missed_height:
-        raise KnownIssueError(
-            f"the store ends at height {read_sealed_height(store)}, before the outage's end"
-        )
+    height = writer.wait_for_blocks(1)
+    wait_until(f"height {height} is pruned", lambda: writer.has_pruned(height))
+    assert read_sealed_height(store) > height
 
 
 def compute_crc32c(data: bytes) -> int:

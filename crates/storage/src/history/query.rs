@@ -500,9 +500,13 @@ impl Shared {
         let unavailable = self.history.list_unavailable_heights(stored_height);
         let view = self.get_sealed_view();
         let list_gap_sources = |gap: Range<u64>| {
-            let end = view.as_ref().map_or(gap.start, |view| view.end_height.min(gap.end).max(gap.start));
-            let sealed = view.clone().map(|view| (gap.start..end, Source::Sealed(view)));
-            sealed.into_iter().chain([(end..gap.end, Source::Missing)])
+            let Some(view) = &view else { return vec![(gap, Source::Missing)] };
+            let select_source =
+                |is_served| if is_served { Source::Sealed(view.clone()) } else { Source::Missing };
+            view.split_heights(gap)
+                .into_iter()
+                .map(|(heights, is_served)| (heights, select_source(is_served)))
+                .collect()
         };
         for volume in self.history.volumes.read().iter() {
             let heights = volume.get_heights();

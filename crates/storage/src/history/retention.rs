@@ -137,6 +137,11 @@ impl History {
         is_pruned
     }
 
+    /// Requires the heights above `height` again, until the peers deny them.
+    pub(super) fn lower_pruned_height(&self, height: u64) {
+        self.retention.pruned.fetch_min(height, Ordering::Relaxed);
+    }
+
     /// Call it before the blocks up to `height` are deleted, so that no backfill fetches them again.
     pub(super) fn store_pruned_height(&self, height: u64) -> Result<()> {
         let _guard = self.retention.file_lock.lock();

@@ -7,11 +7,11 @@ use mesa_storage::*;
 
 use crate::chain_model::*;
 use crate::history::run_backfill;
-use crate::history_store::SteppedNode;
+use crate::history_store::{SteppedNode, list_answers};
 use crate::memory_objects::MemoryObjects;
 
 /// Returns a writer at height 100 that has pruned beyond its store, which was restored from a backup at height 20.
-fn restore_old_backup(model: &ChainModel) -> SteppedNode {
+fn restore_old_backup(model: &ChainModel) -> (SteppedNode, Arc<MemoryObjects>) {
     let objects = MemoryObjects::new(0);
     let writer = SteppedNode::start_validator(model, &objects, true);
     writer.finalize_to(model, 20).seal_and_merge();
@@ -19,7 +19,7 @@ fn restore_old_backup(model: &ChainModel) -> SteppedNode {
     assert!(matches!(writer.finalize_to(model, 100).prune_history(), (false, 21..)));
     objects.0.lock().objects = backup;
     objects.create_object("rollbacks/1", Bytes::new()).unwrap();
-    writer
+    (writer, objects)
 }
 
 fn seal_blocks(model: &ChainModel, volume_blocks: u64, last_height: u64) -> Arc<MemoryObjects> {
@@ -32,7 +32,7 @@ fn seal_blocks(model: &ChainModel, volume_blocks: u64, last_height: u64) -> Arc<
 
 #[test]
 fn a_failure_to_seal_names_only_the_heights_that_the_store_lacks() {
-    let writer = restore_old_backup(&ChainModel::new(110, 3));
+    let (writer, _) = restore_old_backup(&ChainModel::new(110, 3));
     let last_height = writer.stepped.store.list_history_gaps()[0].end - 1;
     assert_eq!(
         writer.stepped.run_sealing(),
@@ -41,32 +41,86 @@ fn a_failure_to_seal_names_only_the_heights_that_the_store_lacks() {
 }
 
 #[test]
-#[should_panic(expected = "no block is pruned after the restore")]
-fn known_issue_a_store_backup_older_than_the_retention_stops_sealing_and_pruning() {
+fn sealing_and_pruning_continue_after_a_store_backup_older_than_the_retention() {
     let model = ChainModel::new(210, 3);
-    let (_, pruned_height) = restore_old_backup(&model).finalize_to(&model, 200).prune_history();
-    assert!(
-        pruned_height > 100,
-        "no block is pruned after the restore: the pruned height is {pruned_height}"
-    );
+    let (writer, objects) = restore_old_backup(&model);
+    let store = &writer.stepped.store;
+    let first_local_height = store.list_history_gaps()[0].end;
+    let lagging = SteppedNode::start_validator(&model, &objects, false);
+    lagging.finalize_to(&model, 200);
+
+    // The writer asks its peers first, and they have the blocks from height 51.
+    writer.stepped.run_sealing().unwrap_err();
+    assert_eq!(store.list_backfill_heights(), std::slice::from_ref(&(21..first_local_height)));
+    assert!(store.record_pruned_heights(21..51));
+    writer.stepped.run_sealing().unwrap_err();
+    run_backfill(store, &model);
+    assert!(matches!(writer.finalize_to(&model, 200).prune_history(), (false, 101..)));
+    writer.seal_and_merge();
+
+    let start_reader = || {
+        let reader = SteppedNode::start_reader(&model, &objects, 200);
+        reader.stepped.run_sealing().unwrap();
+        reader
+    };
+    let complete = SteppedNode::start_writer(&model, objects.build_config(5));
+    let expected = list_answers(&complete.finalize_to(&model, 200).stepped.store, &model, 200);
+    let reader = start_reader();
+    let error = StorageError::HistoryUnavailable { first_height: 21, last_height: 50 };
+    assert_eq!(reader.stepped.store.list_history_gaps(), std::slice::from_ref(&(21..51)));
+    assert_eq!(reader.stepped.store.find_transaction(&mesa_types::TransactionId([7; 32])), Err(error));
+    assert_eq!(reader.stepped.store.read_block(51), complete.stepped.store.read_block(51));
+    for (actual, expected) in list_answers(&reader.stepped.store, &model, 200).iter().zip(&expected) {
+        assert!(matches!(actual, Err(StorageError::HistoryUnavailable { .. })) || actual == expected);
+    }
+
+    // A node keeps the blocks that the store lacks, until a writer that has them fills the gap.
+    assert!(matches!(lagging.prune_history(), (true, ..21)));
+    complete.seal_and_merge();
+    assert!(matches!(lagging.prune_history(), (false, 101..)));
+    assert!(list_answers(&start_reader().stepped.store, &model, 200) == expected);
 }
 
-/// A writer whose store ends at height 20 returns by a state sync, and its peers lack the heights below `first_peer_height`.
-fn assert_prunes_after_outage(first_peer_height: u64) {
-    let model = ChainModel::new(210, 3);
+#[test]
+fn an_empty_store_starts_with_a_gap_only_after_the_operator_has_accepted_that() {
+    let (model, objects) = (ChainModel::new(210, 3), MemoryObjects::new(0));
+    let writer = start_after_outage(&model, &objects, 0);
+    writer.finalize_to(&model, 200);
+    for has_accepted in [false, true] {
+        for _ in 0..2 {
+            writer.stepped.store.record_pruned_heights(1..101);
+            _ = writer.stepped.run_sealing();
+        }
+        assert_eq!(objects.list_objects("catalogs").is_empty(), !has_accepted);
+        _ = objects.create_object("rollbacks/1", Bytes::new());
+    }
+}
+
+/// Starts a writer that has the blocks up to `last_local_height`, and the snapshot at height 100.
+fn start_after_outage(
+    model: &ChainModel,
+    objects: &Arc<MemoryObjects>,
+    last_local_height: u64,
+) -> SteppedNode {
     let config = StoreConfig {
-        history_store: Some(HistoryStoreConfig {
-            serves_reads: false,
-            ..seal_blocks(&model, 5, 20).build_config(5)
-        }),
+        history_store: Some(HistoryStoreConfig { serves_reads: false, ..objects.build_config(5) }),
         history_retention_blocks: Some(20),
         snapshot_interval_blocks: 6,
         ..build_config()
     };
-    let writer = SteppedNode::start(&model, 100, config);
+    let writer = SteppedNode::start(model, 100, config);
+    let blocks = Vec::from_iter((1..=last_local_height).map(|height| model.build_stored_block(height)));
+    writer.stepped.store.backfill_blocks(&blocks).unwrap();
+    writer
+}
+
+/// A writer whose store ends at height 20 returns by a state sync, and its peers lack the heights below `first_peer_height`.
+fn assert_prunes_after_outage(last_local_height: u64, first_peer_height: u64) {
+    let model = ChainModel::new(210, 3);
+    let writer = start_after_outage(&model, &seal_blocks(&model, 5, 20), last_local_height);
     writer.stepped.store.record_pruned_heights(1..first_peer_height);
     _ = writer.stepped.run_sealing();
-    writer.stepped.store.record_pruned_heights(21..first_peer_height);
+    writer.stepped.store.record_pruned_heights(last_local_height.max(20) + 1..first_peer_height);
     // A gateway of another store would supply every block that the validator still requests.
     run_backfill(&writer.stepped.store, &model);
     let (_, pruned_height) = writer.finalize_to(&model, 200).prune_history();
@@ -75,13 +129,13 @@ fn assert_prunes_after_outage(first_peer_height: u64) {
 
 #[test]
 fn an_operators_own_store_continues_after_an_outage_whose_blocks_the_peers_have() {
-    assert_prunes_after_outage(21);
+    assert_prunes_after_outage(0, 21);
 }
 
 #[test]
-#[should_panic(expected = "no block is pruned after the outage")]
-fn known_issue_an_operators_own_store_stops_after_an_outage_longer_than_the_retention() {
-    assert_prunes_after_outage(81);
+fn an_operators_own_store_continues_after_an_outage_longer_than_the_retention() {
+    assert_prunes_after_outage(0, 81);
+    assert_prunes_after_outage(23, 81);
 }
 
 #[test]

@@ -152,7 +152,11 @@ pub(crate) struct BlockReader<'a> {
 impl HistoryStore {
     /// Returns a cached reader of the segment that has `height`.
     pub(super) fn open_block_reader(&self, catalog: &Catalog, height: u64) -> Result<BlockReader<'_>> {
-        let cursor = TreeCursor::open_cached(&self.pages, catalog.find_segment(height)?.blocks);
+        let segment = catalog.find_segment(height)?;
+        if segment.is_gap() {
+            return Err(segment.describe_gap());
+        }
+        let cursor = TreeCursor::open_cached(&self.pages, segment.blocks);
         Ok(BlockReader::new(cursor, self).with_fallback(catalog.number))
     }
 }

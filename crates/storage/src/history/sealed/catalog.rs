@@ -36,7 +36,7 @@ const CATALOGS_PER_PREFIX: u64 = 1000;
 /// Bounds the consecutive lost catalogs that the search for an earlier one reads.
 const MAX_SKIPPED_CATALOGS: usize = 4;
 
-/// The blocks and the index of consecutive heights: a sealed volume, or several after a merge.
+/// The blocks and the index of consecutive heights: a sealed volume, several after a merge, or a gap.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Segment {
     pub heights: Range<u64>,
@@ -189,6 +189,24 @@ impl HistoryStore {
         let watermark_result =
             self.watermark.as_ref().map_or(Ok(()), |watermark| watermark.lock().record_catalog(self, &known));
         Ok((known.clone(), watermark_result))
+    }
+
+    /// Replaces `segment` by those of `parts` that have a height, unless the newest catalog no longer lists it.
+    pub(super) fn replace_segment<const N: usize>(
+        &self,
+        segment: &Segment,
+        parts: [Segment; N],
+    ) -> Result<()> {
+        self.commit_change(|catalog| {
+            let Some(index) = catalog.segments.iter().position(|listed| listed == segment) else {
+                return Ok(false);
+            };
+            catalog
+                .segments
+                .splice(index..=index, parts.iter().filter(|part| !part.heights.is_empty()).cloned());
+            Ok(true)
+        })
+        .map(drop)
     }
 
     /// Commits the change that `apply_change` makes to the newest catalog, unless that returns `false`. Returns whether it

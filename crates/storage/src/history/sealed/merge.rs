@@ -129,7 +129,9 @@ impl<'a> IndexMerger<'a> {
         let has_merged = self.continue_merge(&catalog)?;
         // Damaged blocks prevent a rebuild, but must delay neither another one nor the merges.
         let mut result = Ok(false);
-        for segment in catalog.segments.iter().rev().filter(|segment| segment.is_index_damaged) {
+        for segment in
+            catalog.segments.iter().rev().filter(|segment| segment.is_index_damaged && !segment.is_gap())
+        {
             result = self.rebuild_index(segment, catalog.number).map(|()| true);
             if result.is_ok() {
                 break;
@@ -173,16 +175,7 @@ impl<'a> IndexMerger<'a> {
         let index = IndexWriter::write_index(&store.pages, &heights, entries)?;
         let remainder = Segment { heights: heights.end..segment.heights.end, ..*segment };
         let parts = [Segment { heights, level: 0, index, is_index_damaged: false, ..*segment }, remainder];
-        let replace_segment = |catalog: &mut Catalog| {
-            let Some(index) = catalog.segments.iter().position(|listed| listed == segment) else {
-                return Ok(false);
-            };
-            catalog
-                .segments
-                .splice(index..=index, parts.iter().filter(|part| !part.heights.is_empty()).cloned());
-            Ok(true)
-        };
-        store.commit_change(replace_segment).map(drop)
+        store.replace_segment(segment, parts)
     }
 
     /// Removes the indexes that this call and the previous one find replaced.

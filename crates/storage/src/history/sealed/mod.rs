@@ -5,6 +5,7 @@
 mod blocks;
 mod catalog;
 mod concurrency;
+mod gaps;
 mod index;
 mod links;
 pub(crate) mod merge;
@@ -63,6 +64,8 @@ pub(crate) struct HistoryStore {
     links: LinkCache,
     /// Only on an ended chain, those of the recovery's sources.
     source_checkpoints: Option<Checkpoints>,
+    /// The last first height of a gap that this writer has asked its peers for.
+    refetched_height: AtomicU64,
     failure_count: AtomicU64,
     warning_time: Mutex<Option<Instant>>,
 }
@@ -100,6 +103,7 @@ impl HistoryStore {
             watermark,
             links: LinkCache::new(),
             earlier_catalogs: Cache::new(CACHED_CATALOG_COUNT),
+            refetched_height: AtomicU64::default(),
             failure_count: AtomicU64::default(),
             warning_time: Mutex::default(),
         })

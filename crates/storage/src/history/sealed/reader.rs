@@ -10,6 +10,7 @@ use super::catalog::{Catalog, Segment};
 use super::index::{build_entry, find_entries, get_location};
 use super::tree::TreeCursor;
 use crate::error::Result;
+use crate::history::height_set::intersect_ranges;
 use crate::history::keys::Query;
 use crate::history::query::describe_gap;
 use crate::workers::Shared;
@@ -34,13 +35,31 @@ impl Shared {
 
     /// Returns the ranges of finalized heights that neither the disk nor the history store serves, ascending.
     pub fn list_history_gaps(&self) -> Vec<Range<u64>> {
-        let first_height = self.get_sealed_view().map_or(1, |view| view.end_height);
-        let gaps = self.history.list_unavailable_heights(self.get_history_height()).into_iter();
-        gaps.map(|gap| gap.start.max(first_height)..gap.end).filter(|gap| !gap.is_empty()).collect()
+        let gaps = self.history.list_unavailable_heights(self.get_history_height());
+        let Some(view) = self.get_sealed_view() else { return gaps };
+        let parts = gaps.into_iter().flat_map(|gap| view.split_heights(gap));
+        parts.filter_map(|(heights, is_served)| (!is_served).then_some(heights)).collect()
     }
 }
 
 impl SealedView<'_> {
+    /// Partitions `heights`, and returns each part with whether the store serves it.
+    pub fn split_heights(&self, heights: Range<u64>) -> Vec<(Range<u64>, bool)> {
+        let (mut parts, mut start) = (Vec::<(Range<u64>, bool)>::new(), 0);
+        let gaps = self.catalog.iter_gaps().map(|gap| intersect_ranges(&gap.heights, &(0..self.end_height)));
+        for gap in gaps.filter(|gap| !gap.is_empty()).chain(std::iter::once(self.end_height..u64::MAX)) {
+            let served = std::mem::replace(&mut start, gap.end)..gap.start;
+            for (part, is_served) in [(served, true), (gap, false)] {
+                match (intersect_ranges(&part, &heights), parts.last_mut()) {
+                    (part, _) if part.is_empty() => {}
+                    (part, Some((last, false))) if !is_served => last.end = part.end,
+                    (part, _) => parts.push((part, is_served)),
+                }
+            }
+        }
+        parts
+    }
+
     fn run_read<T>(&self, heights: &Range<u64>, read: impl FnOnce() -> Result<T>) -> Result<T> {
         if self.store.pages.is_unreachable.load(Ordering::Relaxed) {
             return Err(describe_gap(heights));
@@ -62,6 +81,9 @@ impl SealedView<'_> {
         height: u64,
         read: impl FnOnce(&mut BlockReader<'_>, BlockHead) -> Result<T>,
     ) -> Result<T> {
+        if let Some(gap) = self.catalog.iter_gaps().find(|gap| gap.heights.contains(&height)) {
+            return Err(describe_gap(&gap.heights));
+        }
         let mut reader = self.store.open_block_reader(&self.catalog, height)?;
         self.run_read(&(height..height + 1), || {
             let head = reader.read_head(height)?;

@@ -52,7 +52,7 @@ impl CatalogWatermark {
     pub fn record_catalog(&mut self, store: &HistoryStore, newest: &Catalog) -> Result<()> {
         let (number, hash) = (newest.number, compute_catalog_hash(newest));
         if (number, hash) != (self.record.number, self.record.hash) && number.max(self.record.number) > 0 {
-            let rollback_number = store.pages.list_numbers(ROLLBACK_PREFIX)?.pop().unwrap_or(0);
+            let rollback_number = store.find_rollback_number()?;
             if rollback_number <= self.record.rollback_number && !self.is_ancestor_of(store, newest)? {
                 return Err(self.describe_rollback(store, newest));
             }
@@ -91,6 +91,13 @@ impl CatalogWatermark {
             rollback_number.saturating_add(1)
         );
         StorageError::from_corruption(Path::new("the history store"), reason)
+    }
+}
+
+impl HistoryStore {
+    /// Returns the number of the last rollback that the operator has accepted, or 0.
+    pub(super) fn find_rollback_number(&self) -> Result<u64> {
+        Ok(self.pages.list_numbers(ROLLBACK_PREFIX)?.pop().unwrap_or(0))
     }
 }
 

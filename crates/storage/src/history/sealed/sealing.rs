@@ -81,31 +81,43 @@ impl HistoryStore {
         Ok((end_height, writer.finish_tree()?))
     }
 
-    fn write_volume(&self, shared: &Shared, catalog: &Catalog) -> Result<Option<WrittenVolume>> {
-        let (config, first_height) = (self.get_config(), catalog.get_last_height() + 1);
-        let heights = first_height..first_height + config.volume_blocks;
-        if shared.get_history_height() + 1 < heights.end {
-            return Ok(None);
-        }
-        let (mut entries, mut results, mut result_hash) = (Vec::new(), Vec::new(), catalog.last_result_hash);
+    /// Writes a volume of the first local blocks of `heights`, whose parent must have `parent_hash` if that is given.
+    /// Returns it with the result hash of its last block.
+    pub(super) fn write_segment(
+        &self,
+        shared: &Shared,
+        heights: Range<u64>,
+        mut parent_hash: Option<Hash>,
+    ) -> Result<(Segment, Hash)> {
+        let (first_height, mut entries, mut results) = (heights.start, Vec::new(), Vec::new());
         let (end_height, blocks) = self.write_blocks(shared, heights, |outline| {
             let BlockSummary { header, result } = outline.summary;
             let (parent_height, expected) = (header.height - 1, result.parent_result_hash);
-            if parent_height > 0 && result_hash != expected {
-                return Err(describe_other_chain(parent_height, result_hash, expected));
+            if let Some(actual) = parent_hash.replace(result.compute_hash()).filter(|hash| *hash != expected)
+            {
+                return Err(describe_other_chain(parent_height, actual, expected));
             }
-            result_hash = result.compute_hash();
             results.push(result);
             entries.extend(outline.index_entries);
-            Ok(entries.len() < config.volume_index_entries)
+            Ok(entries.len() < self.get_config().volume_index_entries)
         })?;
         let heights = first_height..end_height;
-        let index = self
-            .write_results(first_height, &results)
+        let index = (self.write_results(first_height, &results))
             .and_then(|()| IndexWriter::write_index(&self.pages, &heights, entries))
             .inspect_err(|_| _ = self.pages.remove_packs(&blocks.prefix))?;
         let segment = Segment { heights, level: 0, blocks, index, is_index_damaged: false };
-        Ok(Some(WrittenVolume { segment, parent_hash: catalog.last_result_hash, result_hash }))
+        Ok((segment, parent_hash.expect("a volume has a block")))
+    }
+
+    fn write_volume(&self, shared: &Shared, catalog: &Catalog) -> Result<Option<WrittenVolume>> {
+        let (first_height, parent_hash) = (catalog.get_last_height() + 1, catalog.last_result_hash);
+        let heights = first_height..first_height + self.get_config().volume_blocks;
+        if shared.get_history_height() + 1 < heights.end {
+            return Ok(None);
+        }
+        let (segment, result_hash) =
+            self.write_segment(shared, heights, (first_height > 1).then_some(parent_hash))?;
+        Ok(Some(WrittenVolume { segment, parent_hash, result_hash }))
     }
 
     /// Runs the thread `storage-seal`, so that no read-back delays it.
@@ -114,8 +126,8 @@ impl HistoryStore {
         self.run_steps(&shared.stop, || self.seal_volume(shared, &*self.load_catalog()?, &mut unconfirmed))
     }
 
-    /// Seals the volume that follows `catalog`, if that is due. Returns whether it was. `unconfirmed` keeps a volume
-    /// whose commit has an unknown outcome, so that the next call does not write it again.
+    /// Seals the volume that follows `catalog` if that is due, or else one in a gap. Returns whether it did.
+    /// `unconfirmed` keeps a volume whose commit has an unknown outcome, so that the next call does not write it again.
     pub(super) fn seal_volume(
         &self,
         shared: &Shared,
@@ -127,7 +139,7 @@ impl HistoryStore {
             *unconfirmed = self.write_volume(shared, catalog)?;
         }
         let Some(WrittenVolume { segment, parent_hash, result_hash }) = unconfirmed.clone() else {
-            return Ok(false);
+            return self.fill_gap(shared, catalog);
         };
         let is_committed = self.commit_change(|newest| {
             newest.segments.push(segment.clone());
@@ -162,10 +174,6 @@ impl HistoryStore {
             tree.inline_subtree(build_block_key(heights.start, 0)..build_block_key(heights.end, 0), root)?;
         }
         let blocks = tree.finish_tree()?;
-        self.commit_change(|catalog| {
-            let listed = catalog.segments.iter_mut().find(|listed| *listed == segment);
-            Ok(listed.map(|listed| listed.blocks = blocks).is_some())
-        })
-        .map(drop)
+        self.replace_segment(segment, [Segment { blocks, ..segment.clone() }])
     }
 }

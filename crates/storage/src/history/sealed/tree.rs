@@ -74,6 +74,20 @@ fn format_pack_name(prefix: &PackPrefix, number: u32) -> String {
 }
 
 impl PageReference {
+    /// Returns a root for `heights` whose object no writer creates.
+    pub fn new_absent(is_index: bool, heights: &Range<u64>) -> Self {
+        let prefix = PackPrefix { is_index, first_height: heights.start, end_height: heights.end, nonce: 0 };
+        Self {
+            prefix,
+            pack_number: u32::MAX,
+            offset: 0,
+            length: 1,
+            content_length: 0,
+            is_leaf: true,
+            hash: Hash::ZERO,
+        }
+    }
+
     fn format_name(&self) -> String {
         format_pack_name(&self.prefix, self.pack_number)
     }

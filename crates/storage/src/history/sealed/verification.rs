@@ -88,6 +88,9 @@ impl<'a> StoreVerifier<'a> {
         } else {
             ReadBack::default()
         });
+        if config.is_writer && store.append_gap(self.shared, &catalog, linked_height)? {
+            return Ok(true);
+        }
         let has_sealed = self.seals_volumes
             && store.seal_volume(self.shared, &catalog, &mut self.state.unconfirmed_volume)?;
         Ok(read_result? || has_sealed)
@@ -121,13 +124,16 @@ impl<'a> StoreVerifier<'a> {
         Ok((linked_height, catalog))
     }
 
-    /// Returns a height at which the store has this node's result, or 0. A writer seals only a hash chain, so the lower
-    /// blocks are then this node's too.
+    /// Returns a height at which the store has this node's result, or 0. A read links each lower block by itself.
     fn find_linked_height(&self, catalog: &Catalog) -> Result<u64> {
         let last_height = catalog.get_last_height().min(self.shared.get_history_height());
         let find_hash = |height| self.store.find_trusted_hash(self.shared, height);
         let mut own_hashes = list_link_heights(last_height, &self.store.get_config().trusted_results)
             .into_iter()
+            .filter(|height| {
+                catalog.iter_gaps().all(|gap| !gap.heights.contains(height))
+                    || *height == catalog.get_last_height()
+            })
             .filter_map(|height| Some((height, find_hash(height)?)));
         let Some((height, expected)) = own_hashes.next() else {
             // A running chain gets further checkpoints from its peers.
@@ -219,6 +225,14 @@ impl<'a> StoreVerifier<'a> {
         let Some(heights) = expired else { return Ok(false) };
         let segment = catalog.find_segment(heights.start)?;
         let Range { start, end } = intersect_ranges(&heights, &segment.heights);
+        if segment.is_gap() {
+            // The block after a volume is requested too, although the node may lack it. Then it deletes no copy of it.
+            if shared.history.find_volume(start).is_none() {
+                self.state.verified.record_heights(start..start + 1, start_time..start_time);
+                return Ok(true);
+            }
+            return if store.get_config().is_writer { Ok(false) } else { Err(segment.describe_gap()) };
+        }
         // It has no fallback, so a writer repairs a damaged root while it still has the blocks.
         let mut reader = BlockReader::new(TreeCursor::open_sequential(&store.pages, segment.blocks), store);
         let mut receipt_count = 0;
@@ -256,6 +270,10 @@ impl<'a> StoreVerifier<'a> {
             return Ok(false);
         };
         let segment = catalog.find_segment(heights.start)?;
+        if segment.is_gap() {
+            self.state.scrub.skip_to_height(segment.heights.end);
+            return Ok(true);
+        }
         let Range { start, end } = intersect_ranges(&heights, &segment.heights);
         let mut reader = BlockReader::new(TreeCursor::open_sequential(&store.pages, segment.blocks), store);
         let mut receipt_count = 0;
