@@ -16,6 +16,8 @@ use crate::error::{IoContext, Result};
 const MERGED_SEGMENT_COUNT: usize = 4;
 /// A replaced index stays for at least this long, for the readers of an earlier catalog.
 const REMOVAL_INTERVAL: Duration = Duration::from_secs(60);
+/// Without probes, only a merge or a lookup on a writer would find a lost index.
+const PROBE_INTERVAL: Duration = Duration::from_secs(60);
 
 /// An unfinished merge.
 struct Merge<'a> {
@@ -103,12 +105,20 @@ pub(crate) struct IndexMerger<'a> {
     /// The indexes that the last search found replaced.
     replaced_indexes: Vec<PackPrefix>,
     next_removal_time: Instant,
+    next_probe_time: Instant,
 }
 
 impl<'a> IndexMerger<'a> {
     pub fn new(store: &'a HistoryStore, stop: &'a StopSignal) -> Self {
         let next_removal_time = Instant::now() + REMOVAL_INTERVAL;
-        Self { store, stop, merges: Vec::new(), replaced_indexes: Vec::new(), next_removal_time }
+        Self {
+            store,
+            stop,
+            merges: Vec::new(),
+            replaced_indexes: Vec::new(),
+            next_removal_time,
+            next_probe_time: Instant::now(),
+        }
     }
 
     /// Rebuilds one volume's index, and continues the smallest merge, so that a large one delays no other. Returns whether
@@ -119,7 +129,14 @@ impl<'a> IndexMerger<'a> {
             self.next_removal_time = Instant::now() + REMOVAL_INTERVAL;
             self.remove_replaced_indexes()?;
         }
-        for root in store.pages.take_damaged_indexes() {
+        let mut damaged_roots = Vec::new();
+        if Instant::now() >= self.next_probe_time {
+            self.next_probe_time = Instant::now() + PROBE_INTERVAL;
+            let catalog = store.load_catalog()?;
+            let intact = catalog.segments.iter().filter(|segment| !segment.is_index_damaged);
+            damaged_roots = store.pages.probe_indexes(intact.map(|segment| segment.index))?;
+        }
+        for root in damaged_roots.into_iter().chain(store.pages.take_damaged_indexes()) {
             store.commit_change(|catalog| {
                 let segment = catalog.segments.iter_mut().find(|segment| segment.index == root);
                 Ok(segment.is_some_and(|segment| !std::mem::replace(&mut segment.is_index_damaged, true)))
@@ -169,7 +186,11 @@ impl<'a> IndexMerger<'a> {
         let mut reader = BlockReader::new(cursor, store).with_fallback(catalog_number);
         while heights.end < segment.heights.end && entries.len() < store.get_config().volume_index_entries {
             self.stop.check_signal()?;
-            append_entries(&reader.read_block(heights.end)?, &mut entries);
+            match reader.read_block(heights.end) {
+                // A backup can lack the last blocks of a segment, which must not hide the records of the others.
+                Err(error) if error.is_damage() && !heights.is_empty() => break,
+                stored => append_entries(&stored?, &mut entries),
+            }
             heights.end += 1;
         }
         let index = IndexWriter::write_index(&store.pages, &heights, entries)?;

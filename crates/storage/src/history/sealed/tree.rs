@@ -31,6 +31,8 @@ const CHILD_BYTES: usize = size_of::<(Key, PageReference)>();
 const RECENT_PAGE_COUNT: usize = 32;
 /// An object is damaged if this many consecutive reads fail while the store answers other requests.
 const READ_ATTEMPT_COUNT: usize = 3;
+/// One probe of an index requests this many of its packs.
+const PROBED_PACK_COUNT: u64 = 16;
 pub(super) const INDEX_PREFIX: &str = "index";
 
 /// Names the packs of one [`TreeWriter`].
@@ -118,23 +120,28 @@ enum Page {
     Leaf(Bytes),
 }
 
+/// A page's hash, and for an index the `probe_count`, so that no cached page hides damage from a writer for long.
+type CacheKey = (Hash, u64);
+
 #[derive(Clone)]
 struct PageWeighter;
 
-impl Weighter<Hash, Page> for PageWeighter {
-    fn weight(&self, _: &Hash, page: &Page) -> u64 {
+impl Weighter<CacheKey, Page> for PageWeighter {
+    fn weight(&self, _: &CacheKey, page: &Page) -> u64 {
         let length = match page {
             Page::Inner(children) => children.capacity() * CHILD_BYTES,
             Page::Leaf(bytes) => bytes.len(),
         };
-        (length + 2 * size_of::<(Hash, Page)>()) as u64
+        (length + 2 * size_of::<(CacheKey, Page)>()) as u64
     }
 }
 
 /// The pages of all trees of a store.
 pub(super) struct PageStore {
     pub config: HistoryStoreConfig,
-    cache: Cache<Hash, Page, PageWeighter>,
+    cache: Cache<CacheKey, Page, PageWeighter>,
+    /// The number of calls of [`Self::probe_indexes`].
+    probe_count: AtomicU64,
     next_nonce: AtomicU64,
     /// Set from a failed request until the next successful poll. Meanwhile reads fail at once, and occupy no thread.
     pub is_unreachable: AtomicBool,
@@ -155,6 +162,7 @@ impl PageStore {
             .expect("the options are valid");
         Self {
             cache: Cache::with_options(options, PageWeighter, Default::default(), Default::default()),
+            probe_count: AtomicU64::default(),
             suspect_indexes: Mutex::default(),
             is_unreachable: AtomicBool::default(),
             next_nonce: config.first_nonce.into(),
@@ -205,7 +213,9 @@ impl PageStore {
 
     /// The threads that need one page take turns, so each would otherwise wait for the timeouts of those before it.
     fn read_cached_page(&self, reference: &PageReference) -> Result<Page> {
-        self.cache.get_or_insert_with(&reference.hash, || {
+        let probe_count =
+            if reference.prefix.is_index { self.probe_count.load(Ordering::Relaxed) } else { 0 };
+        self.cache.get_or_insert_with(&(reference.hash, probe_count), || {
             self.check_reachable()?;
             self.read_page(reference).inspect_err(|error| self.note_failure(error))
         })
@@ -223,6 +233,27 @@ impl PageStore {
             TreeCursor::open_sequential(self, root).descend_to_leaf(key).is_err_and(|error| error.is_damage())
         };
         suspects.into_iter().filter(is_damaged).map(|(root, _)| root).collect()
+    }
+
+    /// Returns those of the indexes at `roots` that lack one of their next packs, and expires the cached pages of all.
+    pub fn probe_indexes(&self, roots: impl Iterator<Item = PageReference>) -> Result<Vec<PageReference>> {
+        let first_number = self.probe_count.fetch_add(1, Ordering::Relaxed) * PROBED_PACK_COUNT;
+        let mut damaged_roots = Vec::new();
+        for root in roots {
+            // The last pack has the root.
+            let pack_count = u64::from(root.pack_number) + 1;
+            let read_first_byte = |number| {
+                let pack_number = root.pack_number - (number % pack_count) as u32;
+                self.read_pack(&PageReference { pack_number, ..root }, Some(0..1)).map(drop)
+            };
+            match (first_number..first_number + PROBED_PACK_COUNT.min(pack_count))
+                .try_for_each(read_first_byte)
+            {
+                Err(error) if error.is_damage() => damaged_roots.push(root),
+                result => result?,
+            }
+        }
+        Ok(damaged_roots)
     }
 
     /// Returns the names directly below `prefix` that are numbers, ascending.
