@@ -6,5 +6,5 @@
 - **Fix.** A log counts only if it reaches the last confirmed block.
 - **Rejected.** Searching the certificates for a later signature of the log's owner misses a slow validator, which is in few of them.
 - **Cost.** The final disk of a validator that stopped early does not count either, so more recoveries need `--unconfirmed-blocks`, or `--accept-height` for a truncated log.
-- **What remains.** A copy that was made after that block equals the final disk of a validator that stopped then: `known_issue_a_disk_copy_that_ends_at_the_last_confirmed_block_counts_as_final`.
+- **A later find.** [A copy from after that block](backup-counts-as-final-disk.md) still counted.
 - **Tests.** `unconfirmed_transactions_need_a_decision_unless_over_a_third_of_the_stake_has_complete_logs`, `an_older_source_does_not_answer_for_a_truncated_log`.

@@ -14,7 +14,8 @@ use mesa_consensus::EvidenceVerifier;
 use mesa_storage::salvage::{SalvagedItem, salvage_snapshots};
 use mesa_storage::{BlockTimeRule, Snapshot, SnapshotHeader};
 use mesa_types::predecessor::Predecessor;
-use mesa_types::{BlockId, Genesis, ScheduledSet, Slot};
+use mesa_types::{BlockId, Genesis, ScheduledSet, Slot, ValidatorId};
+use mesa_validator::retirement::LogOwners;
 
 use crate::evidence::Evidence;
 use crate::index::{Index, has_entries};
@@ -24,7 +25,7 @@ use crate::scan::{SnapshotFile, Source, scan_source};
 use crate::sets::Sets;
 use crate::tip::{Tip, TipSelector};
 use crate::unconfirmed::{
-    Position, UnconfirmedBlocks, describe_transactions, excludes_conflict, find_last_confirmed_block,
+    Position, UnconfirmedBlocks, describe_transactions, find_last_confirmed_block, find_log_owners,
 };
 
 /// How far this machine's clock may be behind those of the validators.
@@ -44,6 +45,8 @@ pub(crate) struct ChainRequest<'a> {
     pub approved_rules_version: Option<u8>,
     /// Where the chain ends if it would have [`RecoveredChain::disputed_transactions`]. The default keeps them.
     pub unconfirmed_blocks: Option<UnconfirmedBlocks>,
+    /// The validators of the latest set that the successor omits.
+    pub omitted_ids: &'a [ValidatorId],
     pub report_progress: &'a dyn Fn(&str),
 }
 
@@ -67,6 +70,10 @@ pub(crate) struct RecoveredChain {
     /// Describes the transactions of the last blocks, if those may conflict with a confirmed block that no source has.
     /// Each has its height.
     pub disputed_transactions: Vec<(u64, String)>,
+    /// The validators whose logs have made an option unnecessary, for each set that may have signed later blocks.
+    pub log_owners: Vec<LogOwners>,
+    /// Whether the last source has a complete log that reaches the last confirmed block.
+    pub is_last_source_complete: bool,
     /// The number of wallets without those that such transactions opened.
     pub inherited_wallet_count: u32,
     /// The number of wallets after the last block that the first source has confirmed, or 0 if that was not replayed.
@@ -85,6 +92,8 @@ struct Selection {
     certified_slot: Slot,
     /// Whether the sources leave open that a confirmed block is not on the chain.
     may_lack_blocks: bool,
+    /// The validators whose logs exclude that, if unconfirmed transactions or a truncated log depend on it.
+    log_owners: Vec<LogOwners>,
     disputed_transactions: Vec<(u64, String)>,
 }
 
@@ -152,7 +161,14 @@ pub(crate) fn recover_chain(replayer: &Replayer<'_>, request: &ChainRequest<'_>)
             result => result?,
         };
         let Selection {
-            tip, mut snapshots, losses, confirmed, certified_slot, disputed_transactions, ..
+            tip,
+            mut snapshots,
+            losses,
+            confirmed,
+            certified_slot,
+            disputed_transactions,
+            log_owners,
+            ..
         } = selection;
         let (tip_id, tip) = (tip.block_id, index.headers.get(tip.block_id)?);
         let (tip_height, tip_slot) = tip.map_or((0, Slot::GENESIS), |tip| (tip.height, tip.slot));
@@ -210,6 +226,11 @@ pub(crate) fn recover_chain(replayer: &Replayer<'_>, request: &ChainRequest<'_>)
             omitted_height: search.find_omitted_height()?,
             certified_slot,
             disputed_transactions,
+            log_owners,
+            is_last_source_complete: search
+                .sources
+                .last()
+                .is_some_and(|source| source.has_complete_log(confirmed.slot)),
             inherited_wallet_count: count_wallets(inherited_height),
             min_wallet_count: search.find_first_confirmed_height()?.map_or(0, count_wallets),
             evidence,
@@ -384,7 +405,7 @@ impl<'a> Search<'a> {
             let tip =
                 Tip { unchecked_block: selection.tip.unchecked_block, ..Tip::from_certified_block(block_id) };
             let shorter = self.link_chain(tip, selection.snapshots, sets)?;
-            selection = Selection { losses: selection.losses, ..shorter };
+            selection = Selection { losses: selection.losses, log_owners: Vec::new(), ..shorter };
         }
         Ok(Selection { disputed_transactions: transactions, ..selection })
     }
@@ -422,16 +443,32 @@ impl<'a> Search<'a> {
         let confirmed = find_last_confirmed_block(index)?;
         let certified_slot = comparison.find_last_certified_slot()?.max(confirmed.slot);
         let signing_sets = &sets.sets[self.verifier.get_set(confirmed.slot).number as usize..];
-        // Step 3 has one validator's log, and leaves this question to step 2.
-        let may_lack_blocks = self.request.tip_id.is_none()
-            && !excludes_conflict(
+        let members = &sets.sets.last().expect("a chain has a validator set").members;
+        let omitted_members = self.request.omitted_ids.iter().filter_map(|id| members.get(id.to_index()));
+        let omitted_keys = Vec::from_iter(omitted_members.map(|member| member.info.key));
+        let log_owners = match self.request.tip_id {
+            // Step 3 has one validator's log, and leaves this question to step 2.
+            Some(_) => Some(Vec::new()),
+            None => find_log_owners(
                 &self.sources,
                 &self.verifier,
                 signing_sets,
+                &omitted_keys,
                 confirmed.slot,
                 certified_slot,
-            );
-        losses.extend(comparison.list_incomplete_sources(may_lack_blocks.then_some(confirmed.height)));
+            ),
+        };
+        let may_lack_blocks = log_owners.is_none();
+        let incomplete_sources =
+            comparison.list_incomplete_sources(may_lack_blocks.then_some(confirmed.height));
+        let mut log_owners = log_owners.unwrap_or_default();
+        if !log_owners.is_empty()
+            && incomplete_sources == comparison.list_incomplete_sources(Some(confirmed.height))
+            && describe_transactions(index, confirmed.height)?.is_empty()
+        {
+            log_owners.clear();
+        }
+        losses.extend(incomplete_sources);
         // Step 3 finds the transactions of known blocks in `find_omitted_height`.
         losses.extend(comparison.list_lost_acks(tip.first_uncertified_slot, self.request.tip_id.is_some())?);
         // Only earlier releases could abandon confirmed blocks without a new chain id.
@@ -467,6 +504,7 @@ impl<'a> Search<'a> {
             confirmed,
             certified_slot,
             may_lack_blocks,
+            log_owners,
             disputed_transactions: Vec::new(),
         })
     }

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! genesis.json, genesis.snapshot, peers.json    the successor
+//! log-owners.json                               the validators whose final disks step 3 must find, if any
 //! retirements/                                  empty until `retire` adds the validators' statements
 //! predecessor/                                  genesis.json, genesis.snapshot, archive.toml and data/
 //! ```
@@ -17,7 +18,7 @@ use mesa_types::predecessor::{Predecessor, StakedKey};
 use mesa_types::state::StateTables;
 use mesa_types::{BlockId, ChainId, Genesis, ValidatorId, ValidatorSet};
 use mesa_validator::Tuning;
-use mesa_validator::retirement::{STATEMENT_DIRECTORY, compute_statement_stake};
+use mesa_validator::retirement::{STATEMENT_DIRECTORY, compute_statement_stake, write_log_owners};
 use serde::Serialize;
 use tempfile::TempDir;
 
@@ -129,6 +130,7 @@ pub fn write_successor(options: &RecoveryOptions, report_progress: &dyn Fn(&str)
         kept_id: options.kept_block_id,
         approved_rules_version: options.approved_rules_version,
         unconfirmed_blocks: options.unconfirmed_blocks,
+        omitted_ids: &[&options.membership.dropped[..], &options.membership.destroyed].concat(),
         report_progress,
     };
     let settings = NodeSettings {
@@ -174,6 +176,7 @@ pub fn write_successor(options: &RecoveryOptions, report_progress: &dyn Fn(&str)
     )?;
     successor.check_majorities()?;
     let mut report = write_genesis(&staging_directory, successor, tables, &previous_peers)?;
+    write_log_owners(&staging_directory.join(GENESIS_FILE), &chain.log_owners)?;
     report_progress("writing the predecessor's archive");
     report.missing_heights = write_archive(&replayer, &mut chain, &settings, !options.skips_history)?;
     if let Some(heights) = report.missing_heights.last() {
@@ -205,8 +208,8 @@ fn check_disputed_transactions(
     ensure!(
         decision.is_some() || transactions.is_empty(),
         "no confirmation covers the last blocks, and the complete, current logs of validators have too little stake to \
-         exclude that other blocks were confirmed instead:\n  {}\nadd the final disks of validators with over 1/3 of the \
-         stake, and no old copies; otherwise pass `--unconfirmed-blocks keep` if a client saw one of these confirmed, \
+         exclude that other blocks were confirmed instead:\n  {}\nadd the final disks of kept validators with over 1/3 of \
+         the stake; otherwise pass `--unconfirmed-blocks keep` if a client saw one of these confirmed, \
          `--unconfirmed-blocks drop` if one was reported as cancelled or expired, or, if both happened, \
          `--unconfirmed-blocks keep-through=HEIGHT` with the height listed above for the last transaction that was reported \
          as confirmed",

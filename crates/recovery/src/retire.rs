@@ -9,7 +9,9 @@ use mesa_storage::DataDirectory;
 use mesa_types::predecessor::{Predecessor, RetirementQuorum, StakedKey};
 use mesa_types::{ChainId, Genesis, Member, PublicKey, Slot, ValidatorId};
 use mesa_validator::Config;
-use mesa_validator::retirement::{RetirementRecord, check_statements, write_statement};
+use mesa_validator::retirement::{
+    RetirementRecord, check_statements, list_undestroyed_members, needs_final_log, write_statement,
+};
 use serde::Serialize;
 use toml::{Table, Value};
 
@@ -37,6 +39,8 @@ pub struct RetirementOptions {
     pub discarded_height: Option<u64>,
     /// The validators of whose keys the operator knows that no copy exists.
     pub destroyed: Vec<ValidatorId>,
+    /// Whether the operator knows that the destroyed validators have not handed the ledger to other validators.
+    pub declares_no_other_chain: bool,
     /// The successor's `participant_keys`. The default is the validator's, or none if the successor omits a validator.
     pub participant_keys: Option<Vec<PublicKey>>,
 }
@@ -90,7 +94,14 @@ pub fn retire_predecessor(
             "--config is of chain {own_chain_id}, expected {expected}, on which this key last ran"
         );
     }
-    let losses = verify_successor(config, &own_genesis, &successor, options, report_progress)?;
+    let is_log_owner = needs_final_log(&genesis_file, chain_id, predecessor, &key.get_public_key())?;
+    let losses = verify_successor(config, &own_genesis, &successor, options, is_log_owner, report_progress)?;
+    ensure!(
+        options.declares_no_other_chain || !declares_majority_destroyed(&successor, predecessor),
+        "the destroyed validators had over half of the stake, so they may have started another successor or changed the \
+         validators without the survivors; validators that they added would still finalize, and no file here can show it; \
+         if their operators and their clients exclude that, pass --no-other-chain"
+    );
     let statement_file = match record.adopt_successor(&successor) {
         Ok(()) => Some(write_statement(&genesis_file, chain_id, &key)?),
         // The other successor can no longer start, so the key may follow this one without counting toward it.
@@ -135,6 +146,14 @@ pub fn retire_predecessor(
         removed_participant_keys,
         removed_archive_addresses,
         losses,
+    })
+}
+
+/// Whether the destroyed keys of a retired set can have started a successor without any surviving key.
+fn declares_majority_destroyed(successor: &Genesis, predecessor: &Predecessor) -> bool {
+    predecessor.retirement_quorums.iter().any(|quorum| {
+        let total_stake = StakedKey::sum_stakes(&quorum.members);
+        total_stake - StakedKey::sum_stakes(list_undestroyed_members(successor, quorum)) > total_stake / 2
     })
 }
 
@@ -185,12 +204,13 @@ fn add_rpc_defaults(text: &str, mut defaults: Table) -> Result<String> {
 }
 
 /// Replays the predecessor's archive, compares it with the validator's own disk, and derives the genesis again. Returns
-/// the accepted losses.
+/// the accepted losses. `is_log_owner` says that the successor relies on a source being this validator's final disk.
 fn verify_successor(
     config: &Config,
     own_genesis: &Genesis,
     successor: &Genesis,
     options: &RetirementOptions,
+    is_log_owner: bool,
     report_progress: &dyn Fn(&str),
 ) -> Result<Vec<String>> {
     let predecessor = successor.predecessor.as_ref().expect("the caller has checked it");
@@ -224,12 +244,26 @@ fn verify_successor(
         kept_id: None,
         approved_rules_version: Some(u8::MAX),
         unconfirmed_blocks: None,
+        omitted_ids: &[],
         report_progress,
     };
     let index = &Index::create(create_work_directory(&archive_directory)?, predecessor.chain_id)?;
     let incident_directory = &options.successor_directory.join("incidents");
     let mut chain = recover_chain(&Replayer { index, genesis: &previous, incident_directory }, &request)?;
     chain.losses.extend(losses);
+    // The configuration of an attempt does not name the predecessor's disk, but the same last block was accepted for it.
+    let has_final_log = match own_genesis.predecessor.as_ref().filter(|_| *own_genesis != previous) {
+        Some(superseded) => superseded.block_id == predecessor.block_id,
+        None => chain.is_last_source_complete,
+    };
+    ensure!(
+        has_final_log || !is_log_owner,
+        "the successor relies on a source with this validator's log, but {} lacks that log, so the source may be an old \
+         copy; if it is the disk on which the validator last ran, use it as data_directory of chain {}; otherwise write \
+         the successor again without that source",
+        config.data_directory.display(),
+        predecessor.chain_id
+    );
     let remedy = match superseded_height {
         Some(_) => "recover from the chain of --config instead of superseding it",
         None => "write another successor with this validator's data directory as a source",

@@ -64,6 +64,11 @@ impl Source {
     pub fn get_last_slot(&self) -> Slot {
         self.last_logged_slot.max(self.certified.map(|(slot, _)| slot)).unwrap_or(Slot::GENESIS)
     }
+
+    /// Whether its log lacks nothing that its node had, and reaches `min_slot`.
+    pub fn has_complete_log(&self, min_slot: Slot) -> bool {
+        self.incompleteness.is_none() && self.get_last_slot() >= min_slot
+    }
 }
 
 struct Scanner<'a> {
@@ -132,6 +137,11 @@ impl Scanner<'_> {
             SalvagedItem::TruncatedLog { max_block_count } => {
                 self.source.incompleteness = Some("its last synced records are unreadable".into());
                 self.source.max_lost_block_count = Some(max_block_count);
+            }
+            SalvagedItem::MissingWatermark => {
+                self.source.incompleteness =
+                    Some("log/watermark is unreadable, so nothing shows where its log ended".into());
+                self.source.max_lost_block_count = Some(u64::MAX);
             }
             SalvagedItem::IncompleteLog(reason) => self.source.incompleteness = Some(reason),
             SalvagedItem::SafetyState(bytes) => {

@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result};
 use mesa_consensus::EvidenceVerifier;
 use mesa_types::predecessor::StakedKey;
-use mesa_types::{BlockId, Slot, Transaction, ValidatorSet};
+use mesa_types::{BlockId, PublicKey, Slot, Transaction, ValidatorSet};
+use mesa_validator::retirement::LogOwners;
 
 use crate::index::{Index, has_entries};
 use crate::scan::Source;
@@ -70,31 +71,35 @@ pub(crate) fn find_last_confirmed_block(index: &Index) -> Result<Position> {
     Ok(last)
 }
 
-/// Whether no confirmed block conflicts with the linked chain, whose highest certificate is of `certified_slot`.
+/// For each of `sets`, lists the members whose logs exclude that a confirmed block conflicts with the linked chain, whose
+/// highest certificate is of `certified_slot`. Returns `None` if they have too little stake.
 ///
 /// A quorum voted for each confirmed block, and each voter logged a certificate of that block or of a descendant. So
-/// complete logs with over 1/3 of the stake of each of `sets` have such a certificate, if their sources are truthful.
-/// A log that ends before `confirmed_slot` may be an old copy of a disk whose validator voted later, so it does not count.
-pub(crate) fn excludes_conflict(
+/// final logs with over 1/3 of the stake of each set have such a certificate, if their sources are truthful.
+/// A source may be an old copy of a disk whose validator voted later. Only step 3 on that validator excludes it, so the
+/// logs of `omitted_keys` do not count, and the returned stake must retire.
+pub(crate) fn find_log_owners(
     sources: &[Source],
     verifier: &EvidenceVerifier,
     sets: &[ValidatorSet],
+    omitted_keys: &[PublicKey],
     confirmed_slot: Slot,
     certified_slot: Slot,
-) -> bool {
+) -> Option<Vec<LogOwners>> {
     let get_key = |source: &Source| {
-        let is_usable = source.incompleteness.is_none()
-            && source.get_last_slot() >= confirmed_slot
+        let is_usable = source.has_complete_log(confirmed_slot)
             && source.certified.is_none_or(|(slot, _)| slot <= certified_slot);
         // A later set may have given the id to another key.
         let member = verifier.get_set(source.last_ack?.slot).members.get(source.owner?.to_index())?;
-        is_usable.then_some(member.info.key)
+        Some(member.info.key).filter(|key| is_usable && !omitted_keys.contains(key))
     };
     let keys = BTreeSet::from_iter(sources.iter().filter_map(get_key));
-    sets.iter().map(StakedKey::list_members).all(|members| {
-        let stake = StakedKey::sum_stakes(members.iter().filter(|member| keys.contains(&member.key)));
-        stake > StakedKey::sum_stakes(&members) / 3
-    })
+    let select_owners = |mut members: Vec<StakedKey>| {
+        let required_stake = StakedKey::sum_stakes(&members) / 3 + 1;
+        members.retain(|member| keys.contains(&member.key));
+        (StakedKey::sum_stakes(&members) >= required_stake).then_some(LogOwners { required_stake, members })
+    };
+    sets.iter().map(StakedKey::list_members).map(select_owners).collect()
 }
 
 /// Describes each entry of the linked chain's blocks above `confirmed_height`, and pairs it with its height.

@@ -48,6 +48,8 @@ pub enum SalvagedItem<'a> {
     Owner(ValidatorId),
     /// The log ends before its watermark, so it has lost its latest records. They had at most `max_block_count` blocks.
     TruncatedLog { max_block_count: u64 },
+    /// The log has no readable watermark, so it may have lost any number of its latest records.
+    MissingWatermark,
     /// Why the log may lack its latest records. A later `SafetyState` ends that.
     IncompleteLog(String),
     /// A confirmation in the log or the history.

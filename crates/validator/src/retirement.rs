@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use mesa_crypto::{SignatureCheck, SigningKey, verify_signature};
-use mesa_types::predecessor::{RetirementQuorum, StakedKey};
+use mesa_types::predecessor::{Predecessor, RetirementQuorum, StakedKey};
 use mesa_types::{ChainId, Genesis, Hash, PublicKey, Signature, SigningDomain, ValidatorSet};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,8 @@ use crate::Config;
 
 /// The directory of the statements, beside a successor's `genesis.json`.
 pub const STATEMENT_DIRECTORY: &str = "retirements";
+/// The file of the [`LogOwners`], beside a successor's `genesis.json`.
+const LOG_OWNERS_FILE: &str = "log-owners.json";
 const FORMAT_VERSION: u32 = 1;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -71,11 +73,14 @@ impl RetirementRecord {
         Ok(())
     }
 
-    /// Returns the last chain of the recorded successions that start with `chain_id`.
-    fn find_last_successor(&self, chain_id: ChainId) -> ChainId {
+    /// Yields `chain_id`, and then the chains of the recorded successions that start with it.
+    fn iter_successions(&self, chain_id: ChainId) -> impl Iterator<Item = ChainId> {
         let successors = &self.fields.successors;
-        let chain_ids = std::iter::successors(Some(&chain_id), |id| successors.get(id));
-        *chain_ids.take(successors.len() + 1).last().expect("the first is chain_id")
+        std::iter::successors(Some(chain_id), |id| successors.get(id).copied()).take(successors.len() + 1)
+    }
+
+    fn find_last_successor(&self, chain_id: ChainId) -> ChainId {
+        self.iter_successions(chain_id).last().expect("the first is chain_id")
     }
 
     /// Permits the key to sign for the chain of `genesis`, and durably retires the chains that it replaces. Fails if that
@@ -86,8 +91,13 @@ impl RetirementRecord {
         let Some(predecessor) = &genesis.predecessor else { return Ok(()) };
         for quorum in &predecessor.retirement_quorums {
             let chosen_id = *fields.successors.entry(quorum.chain_id).or_insert(chain_id);
+            // A successor that the key has conceded can never start, so it suffices to replace the winner.
+            let replaces_choice = self
+                .iter_successions(chosen_id)
+                .find(|id| predecessor.retires_chain(*id) || Some(*id) == self.fields.initialized_chain_id)
+                .is_some_and(|id| predecessor.retires_chain(id));
             ensure!(
-                chosen_id == chain_id || predecessor.retires_chain(chosen_id),
+                chosen_id == chain_id || replaces_choice,
                 "this key has retired chain {} for the successor {chosen_id}, expected {chain_id}; to replace that one, write \
                  a successor with --supersede",
                 quorum.chain_id
@@ -161,7 +171,13 @@ impl RetirementRecord {
             record.fields.initialized_chain_id != Some(chain_id),
             "this key has initialized chain {chain_id} before; start without --initialize"
         );
-        check_statements(&config.genesis_file, genesis)?;
+        check_statements(&config.genesis_file, genesis).context(
+            "if the successor has not started, add the missing statements; if it confirms blocks, start without --initialize",
+        )?;
+        check_log_owners(&config.genesis_file, chain_id, predecessor).context(
+            "the last blocks were selected from logs that may be old copies; retire their validators, or write the \
+             successor again without those sources",
+        )?;
         initialize()?;
         record.record_initialization(chain_id)
     }
@@ -244,6 +260,22 @@ pub fn check_statements(genesis_file: &Path, genesis: &Genesis) -> Result<()> {
     let (Some(predecessor), chain_id) = (&genesis.predecessor, genesis.compute_chain_id()) else {
         return Ok(());
     };
+    for quorum in &predecessor.retirement_quorums {
+        let (members, stake) =
+            (list_undestroyed_members(genesis, quorum), compute_statement_stake(genesis, quorum));
+        check_signed_stake(genesis_file, chain_id, quorum.chain_id, members, stake)?;
+    }
+    Ok(())
+}
+
+/// Fails unless `members` with `expected` stake have signed statements for `chain_id`, which retires `retired_id`.
+fn check_signed_stake<'a>(
+    genesis_file: &Path,
+    chain_id: ChainId,
+    retired_id: ChainId,
+    members: impl IntoIterator<Item = &'a StakedKey>,
+    expected: u64,
+) -> Result<()> {
     // One operator's invalid file must not block the others.
     let has_retired = |member: &&StakedKey| {
         let statement = read_file::<Statement>(&get_statement_path(genesis_file, &member.key)).ok().flatten();
@@ -252,19 +284,67 @@ pub fn check_statements(genesis_file: &Path, genesis: &Genesis) -> Result<()> {
             verify_signature(&SignatureCheck { public_key, signature, domain, digest: chain_id.0 })
         })
     };
-    for quorum in &predecessor.retirement_quorums {
-        let (retired, missing): (Vec<_>, Vec<&StakedKey>) =
-            list_undestroyed_members(genesis, quorum).into_iter().partition(has_retired);
-        let (stake, expected) = (StakedKey::sum_stakes(retired), compute_statement_stake(genesis, quorum));
-        ensure!(
-            stake >= expected,
-            "stake {stake} has retired chain {}, expected at least {expected}; {} has no valid statement of these keys: {}",
-            quorum.chain_id,
-            genesis_file.with_file_name(STATEMENT_DIRECTORY).display(),
-            Vec::from_iter(missing.iter().map(|member| member.key.to_string())).join(", ")
-        );
-    }
+    let (retired, missing): (Vec<_>, Vec<_>) = members.into_iter().partition(has_retired);
+    let stake = StakedKey::sum_stakes(retired);
+    ensure!(
+        stake >= expected,
+        "stake {stake} has retired chain {retired_id}, expected at least {expected}; {} has no valid statement of these keys: {}",
+        genesis_file.with_file_name(STATEMENT_DIRECTORY).display(),
+        Vec::from_iter(missing.iter().map(|member| member.key.to_string())).join(", ")
+    );
     Ok(())
+}
+
+/// The members of one set of the predecessor whose logs show that no lost block conflicts with its last ones. That holds
+/// only for their final disks, so each signs its statement only on a disk with that log.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LogOwners {
+    /// The least stake of `members` that must sign statements.
+    pub required_stake: u64,
+    /// The validators whose logs were sources.
+    pub members: Vec<StakedKey>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct LogOwnersFile {
+    version: u32,
+    sets: Vec<LogOwners>,
+}
+
+/// Stores `sets` beside `genesis_file`, unless it is empty.
+pub fn write_log_owners(genesis_file: &Path, sets: &[LogOwners]) -> Result<()> {
+    if sets.is_empty() {
+        return Ok(());
+    }
+    write_file(
+        &genesis_file.with_file_name(LOG_OWNERS_FILE),
+        &LogOwnersFile { version: FORMAT_VERSION, sets: sets.to_vec() },
+    )
+}
+
+fn read_log_owners(genesis_file: &Path) -> Result<Vec<LogOwners>> {
+    let file = read_file::<LogOwnersFile>(&genesis_file.with_file_name(LOG_OWNERS_FILE))?;
+    Ok(file.map_or(Vec::new(), |file| file.sets))
+}
+
+fn check_log_owners(genesis_file: &Path, chain_id: ChainId, predecessor: &Predecessor) -> Result<()> {
+    read_log_owners(genesis_file)?.iter().try_for_each(|set| {
+        check_signed_stake(genesis_file, chain_id, predecessor.chain_id, &set.members, set.required_stake)
+    })
+}
+
+/// Whether `key` is among the [`LogOwners`] of the successor `chain_id`, and too few of them have signed statements.
+pub fn needs_final_log(
+    genesis_file: &Path,
+    chain_id: ChainId,
+    predecessor: &Predecessor,
+    key: &PublicKey,
+) -> Result<bool> {
+    let is_owner =
+        read_log_owners(genesis_file)?.iter().flat_map(|set| &set.members).any(|member| member.key == *key);
+    Ok(is_owner && check_log_owners(genesis_file, chain_id, predecessor).is_err())
 }
 
 fn read_file<T: serde::de::DeserializeOwned>(path: &Path) -> Result<Option<T>> {

@@ -36,6 +36,10 @@ enum Step {
         /// Confirms the successor's claim that no copy of these validators' keys exists.
         #[arg(long, value_name = "ID", value_delimiter = ',')]
         destroyed: Vec<ValidatorId>,
+        /// Confirms that destroyed validators with over half of the stake have started no other successor, and have not
+        /// changed the validators after the last block. If they have, two chains can finalize.
+        #[arg(long)]
+        no_other_chain: bool,
         /// The public keys of the surviving gateways, archives and auditors. The default is the configuration's
         /// participant_keys, or none if the successor omits a validator.
         #[arg(long, value_name = "KEY", value_delimiter = ',')]
@@ -145,6 +149,7 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
             accept_height,
             discard_height,
             destroyed,
+            no_other_chain,
             participant_keys,
             successor_directory,
         } => {
@@ -153,6 +158,7 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
                 accepted_height: accept_height,
                 discarded_height: discard_height,
                 destroyed,
+                declares_no_other_chain: no_other_chain,
                 participant_keys,
             };
             let report =

@@ -166,6 +166,21 @@ fn a_truncated_log_is_used_only_explicitly() {
 }
 
 #[test]
+fn a_log_without_a_readable_watermark_counts_as_truncated() {
+    let network = Network::new(4);
+    let chain = network.extend_chain(&[], 20);
+    let [zeroed, deleted] =
+        [0, 1].map(|id| network.bind_owner(network.write_truncated_source(&chain, 10), id));
+    edit_file(&zeroed.join("log/watermark"), |bytes| bytes.fill(0));
+    std::fs::remove_file(deleted.join("log/watermark")).unwrap();
+    for source in [&zeroed, &deleted] {
+        network.assert_loses(&[source], &chain[..10], "log/watermark is unreadable");
+    }
+    let [first, second] = [2, 3].map(|id| network.bind_owner(network.write_source(&chain), id));
+    network.assert_recovers(&[&zeroed, &deleted, &first, &second], &chain);
+}
+
+#[test]
 fn a_compacted_segment_is_read_without_its_index() {
     let network = Network::new(4);
     let (chain, source) = (network.extend_chain(&[], 70), network.create_path());

@@ -1,16 +1,19 @@
 //! More evidence removes only the doubts that it answers, and steps 2 and 3 decide from the same evidence.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use mesa_gateway::block_log::{ConfirmedBlock, open_log};
-use mesa_recovery::{RecoveryOptions, RetirementOptions, UnconfirmedBlocks};
+use mesa_recovery::{Membership, RecoveryOptions, RetirementOptions, UnconfirmedBlocks, retire_predecessor};
 use mesa_storage::Snapshot;
 use mesa_testnet::NetworkDirectory;
 use mesa_types::transaction::Authorization;
 use mesa_types::{
-    AccountId, Envelope, Hash, Instruction, SigningDomain, Slot, TransactionBody, TransactionId, WalletId,
+    AccountId, Envelope, Hash, Instruction, SigningDomain, Slot, TransactionBody, TransactionId, ValidatorId,
+    WalletId,
 };
+use mesa_validator::Config;
 
+use crate::retirement::initialize_validator;
 use crate::support::*;
 
 /// Creates an archive's data directory. If `is_damaged`, one bit of its last confirmation has changed.
@@ -150,16 +153,70 @@ fn unconfirmed_transactions_need_a_decision_unless_over_a_third_of_the_stake_has
     network.retire_disk(&second, &options).unwrap();
 }
 
-/// The copy equals the final disk of a validator that stopped at that block.
+/// Runs step 3 for validator `index`, on the disk at `path` or else on an empty one.
+fn retire_validator(
+    network: &Network,
+    index: usize,
+    path: Option<&PathBuf>,
+    successor: &Path,
+) -> anyhow::Result<()> {
+    let mut config = Config::load(&network.directory.get_config_path(index))?;
+    config.data_directory = path.cloned().unwrap_or(config.data_directory);
+    retire_predecessor(&config, &build_retirement_options(successor), &|_| ()).map(drop)
+}
+
+/// The copy equals the final disk of a validator that stopped at that block, so only that validator can tell.
 #[test]
-#[should_panic(expected = "the copy has removed the refusal")]
-fn known_issue_a_disk_copy_that_ends_at_the_last_confirmed_block_counts_as_final() {
+fn a_source_counts_as_a_final_disk_only_if_its_validator_retires_with_that_log() {
     let network = Network::new(4);
     let confirmed = network.extend_chain(&[], 9);
     let leader = network.bind_owner(network.write_source(&network.append_block(&confirmed, true, |_| ())), 0);
     let copy = network.bind_owner(network.write_source(&confirmed), 1);
-    let result = run_recovery(&build_default_options(&network, &[&leader, &copy]));
-    assert!(result.is_err(), "the copy has removed the refusal");
+    let options = build_default_options(&network, &[&leader, &copy]);
+    let (ids, empty) = (vec![ValidatorId(1)], Membership::default());
+    for membership in
+        [Membership { dropped: ids.clone(), ..empty.clone() }, Membership { destroyed: ids, ..empty }]
+    {
+        assert_refused(
+            run_recovery(&RecoveryOptions { membership, ..options.clone() }),
+            "--unconfirmed-blocks keep",
+        );
+    }
+    run_recovery(&options).unwrap();
+    let successor = &options.output_directory;
+    for path in [None, Some(&network.write_source(&confirmed[..8]))] {
+        assert_refused(retire_validator(&network, 1, path, successor), "the source may be an old copy");
+    }
+    let repeated = build_default_options(&network, &[&leader, &successor.join("predecessor/data")]);
+    assert_refused(run_recovery(&repeated), "--unconfirmed-blocks keep");
+    for (index, path) in [(0, Some(&leader)), (2, None), (3, None)] {
+        retire_validator(&network, index, path, successor).unwrap();
+    }
+    assert_refused(initialize_validator(successor, 0), "expected at least 1334");
+    retire_validator(&network, 1, Some(&copy), successor).unwrap();
+    initialize_validator(successor, 0).unwrap();
+}
+
+#[test]
+fn a_lost_disk_prevents_a_retirement_only_if_its_copy_has_removed_a_refusal() {
+    let network = Network::new(4);
+    let chain = network.extend_chain(&[], 20);
+    let [first, second, third] = [0, 1, 2].map(|id| network.bind_owner(network.write_source(&chain), id));
+    let options = build_default_options(&network, &[&first, &second, &third]);
+    assert_tip(&options, &chain);
+    network
+        .retire_disk(&network.write_source(&chain[..5]), &build_retirement_options(&options.output_directory))
+        .unwrap();
+    let options = build_default_options(
+        &network,
+        &[&first, &second, &third, &network.write_truncated_source(&chain, 10)],
+    );
+    assert_tip(&options, &chain);
+    for (index, path) in [(0, &first), (2, &third)] {
+        assert_refused(retire_validator(&network, 1, None, &options.output_directory), "may be an old copy");
+        retire_validator(&network, index, Some(path), &options.output_directory).unwrap();
+    }
+    retire_validator(&network, 1, None, &options.output_directory).unwrap();
 }
 
 #[test]
@@ -258,10 +315,11 @@ fn random_old_damaged_and_forked_sources_lose_no_block_silently_and_pass_step_3(
         // A successor must reach `min_height`: a source holds that block, or has lost it from a truncated log.
         let (mut disks, mut archives, mut min_height) = (Vec::new(), Vec::new(), 0);
         let (mut complete_heights, mut confirmed_height) = (Vec::new(), 0);
-        let mut is_intact = true;
+        let (mut is_intact, mut owner_indexes) = (true, Vec::new());
         for id in 0..=choose_below(3) as u16 {
             let (height, kind) = (7 + choose_below(chain.len() - 6), choose_below(6));
             let mut blocks = chain[..height].to_vec();
+            owner_indexes.extend((kind < 4).then_some(usize::from(id)));
             match kind {
                 0 => disks.push(network.bind_owner(network.write_source(&blocks), id)),
                 1 => {
@@ -299,8 +357,9 @@ fn random_old_damaged_and_forked_sources_lose_no_block_silently_and_pass_step_3(
         assert!(!is_fork || complete_count >= 2);
         let kept_height = if is_fork { common.len() } else { report.predecessor.height as usize };
         assert!(kept_height >= min_height && report.losses.is_empty(), "{report:?}");
-        for disk in &disks {
-            let report = network.retire_disk(disk, &build_retirement_options(&options.output_directory));
+        for (index, disk) in owner_indexes.into_iter().zip(&disks) {
+            let report =
+                network.retire_owner(index, disk, &build_retirement_options(&options.output_directory));
             assert_eq!(report.unwrap().losses.len(), 0);
         }
     }

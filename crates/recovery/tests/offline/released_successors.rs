@@ -62,3 +62,11 @@ fn a_released_successor_of_a_minority_starts_only_with_a_dropped_validators_stat
     retire_validator(directory, 3, "minority").unwrap();
     check_statements(&path, &genesis).unwrap();
 }
+
+#[test]
+fn the_refusal_of_a_released_minority_successor_names_the_step_for_a_late_validator() {
+    let (_temporary, directory) = &unpack_fixture();
+    std::fs::remove_file(directory.get_validator_path(1).join("key.json.retirements")).unwrap();
+    let config = retire_validator(directory, 1, "minority").unwrap().unwrap();
+    assert_refused(initialize_data_directory(&config), "if it confirms blocks, start without --initialize");
+}

@@ -54,7 +54,7 @@ fn load_successor_config(successor: &Path, id: usize) -> Config {
     Config::load(&NetworkDirectory::new(successor).get_config_path(id)).unwrap()
 }
 
-fn initialize_validator(successor: &Path, id: usize) -> anyhow::Result<()> {
+pub fn initialize_validator(successor: &Path, id: usize) -> anyhow::Result<()> {
     initialize_data_directory(&load_successor_config(successor, id))
 }
 
@@ -165,6 +165,22 @@ fn a_key_that_has_started_an_attempt_retires_it_through_that_configuration() {
 }
 
 #[test]
+fn a_key_that_has_followed_a_winning_attempt_retires_for_one_that_supersedes_the_winner() {
+    let disaster = Disaster::new();
+    let [winner, loser] = [&[][..], &[0]].map(|dropped| disaster.write_successor(dropped, |_| ()).unwrap());
+    disaster.retire_validator(4, &loser).unwrap();
+    (0..4).for_each(|index| drop(disaster.retire_validator(index, &winner).unwrap()));
+    let files = vec![winner.join("genesis.json")];
+    let last = disaster.write_successor(&[0, 1], |options| options.superseded_genesis_files = files).unwrap();
+    assert_refused(disaster.retire_validator(4, &last), "--supersede");
+    assert_eq!(disaster.retire_validator(4, &winner).unwrap().statement_file, None);
+    initialize_validator(&winner, 4).unwrap();
+    retire_predecessor(&load_successor_config(&winner, 4), &build_options(&last), &|_| ()).unwrap();
+    (2..4).for_each(|index| drop(disaster.retire_validator(index, &last).unwrap()));
+    initialize_validator(&last, 2).unwrap();
+}
+
+#[test]
 fn destroyed_keys_count_as_retired_only_if_each_operator_confirms_them() {
     let (disaster, destroyed) = (Disaster::new(), list_ids(&[1, 2, 3, 4]));
     let successor =
@@ -175,6 +191,7 @@ fn destroyed_keys_count_as_retired_only_if_each_operator_confirms_them() {
     let config = Config { genesis_file, genesis_snapshot_file, peers_file, ..disaster.load_config(0) };
     assert_refused(initialize_data_directory(&config), "mesa recover retire");
     let options = RetirementOptions { destroyed, ..build_options(&successor) };
+    let options = RetirementOptions { declares_no_other_chain: true, ..options };
     retire_predecessor(&disaster.load_config(0), &options, &|_| ()).unwrap();
     initialize_validator(&successor, 0).unwrap();
 }
@@ -218,8 +235,7 @@ fn keys_that_are_destroyed_after_their_statements_start_no_second_successor() {
 
 /// The first successor may have added validators before its signers were destroyed, and then still finalizes.
 #[test]
-#[should_panic(expected = "two successors have started")]
-fn known_issue_a_successor_whose_signers_are_all_destroyed_excludes_no_other() {
+fn a_minority_retires_only_after_it_has_excluded_a_chain_of_the_destroyed_majority() {
     let (disaster, destroyed) = (Disaster::new(), list_ids(&[0, 1, 2]));
     let first = disaster.write_successor(&[3, 4], |_| ()).unwrap();
     (0..3).for_each(|index| drop(disaster.retire_validator(index, &first).unwrap()));
@@ -227,10 +243,11 @@ fn known_issue_a_successor_whose_signers_are_all_destroyed_excludes_no_other() {
     let second =
         disaster.write_successor(&[], |options| options.membership.destroyed = destroyed.clone()).unwrap();
     let options = RetirementOptions { destroyed, ..build_options(&second) };
-    for index in [3, 4] {
-        retire_predecessor(&disaster.load_config(index), &options, &|_| ()).unwrap();
+    for config in [3, 4].map(|index| disaster.load_config(index)) {
+        assert_refused(retire_predecessor(&config, &options, &|_| ()), "--no-other-chain");
+        assert!(!config.key_file.with_added_extension("retirements").exists());
     }
-    assert!(initialize_validator(&second, 0).is_err(), "two successors have started");
+    assert_eq!(second.join("retirements").read_dir().unwrap().count(), 0);
 }
 
 #[test]

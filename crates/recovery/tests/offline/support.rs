@@ -277,7 +277,17 @@ impl Network {
 
     /// Runs step 3 on the disk at `path`, with a key that has retired nothing.
     pub fn retire_disk(&self, path: &Path, options: &RetirementOptions) -> anyhow::Result<RetirementReport> {
-        let config = Config::load(&self.directory.get_config_path(0)).unwrap();
+        self.retire_owner(0, path, options)
+    }
+
+    /// Like [`Self::retire_disk`], with the key of validator `index`.
+    pub fn retire_owner(
+        &self,
+        index: usize,
+        path: &Path,
+        options: &RetirementOptions,
+    ) -> anyhow::Result<RetirementReport> {
+        let config = Config::load(&self.directory.get_config_path(index)).unwrap();
         let record_path = config.key_file.with_added_extension("retirements");
         let report =
             retire_predecessor(&Config { data_directory: path.to_owned(), ..config }, options, &|_| ())?;

@@ -46,6 +46,9 @@ pub(crate) fn salvage_log<E: From<StorageError>>(
         };
     }
     let watermark = skip_damage(Watermark::read_file(&log_path.join(WATERMARK_FILE)))?;
+    if watermark.is_none() && !names.is_empty() {
+        visit(SalvagedItem::MissingWatermark)?;
+    }
     if let Some(Watermark { sequence, length }) = watermark.filter(|watermark| *watermark > end) {
         // The last readable record can end anywhere in its sector.
         let max_block_count = match sequence == end.sequence {
