@@ -128,12 +128,12 @@ impl Backend {
     }
 
     /// Whether `has_key` accepts a configured participant's key, or that of a validator in the latest set of `view`.
-    /// An ended chain counts only the validators that its successor has kept.
+    /// An ended chain counts no validator, because it cannot learn which ones its successors remove.
     fn has_participant(&self, view: &StateView<'_>, has_key: impl Fn(&PublicKey) -> bool) -> bool {
         let is_validator = |info: &mesa_types::ValidatorInfo| info.stake > 0 && has_key(&info.key);
         self.config.participant_keys.iter().any(&has_key)
             || match (self.node.get_chain_end(), view.get_governance()) {
-                (Some(end), _) => end.successor.validators.iter().any(is_validator),
+                (Some(_), _) => false,
                 (None, Some(governance)) => {
                     governance.set.members.iter().any(|member| is_validator(&member.info))
                 }

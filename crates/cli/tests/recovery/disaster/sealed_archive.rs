@@ -64,14 +64,18 @@ impl Drop for SealedArchive {
 }
 
 #[test]
-fn a_dropped_validator_is_no_participant_of_the_sealed_archive() {
+fn only_a_listed_validator_is_a_participant_of_the_sealed_archive() {
     let mut network = PaymentCluster::start(build_tuning());
     network.wait_for_blocks(0, 5);
     network.cluster.kill_all().unwrap();
     network.write_successor("next", &format!("--drop 3 {}", network.format_sources(0..4))).unwrap();
     let port = PortReservation::reserve_ports(1).unwrap();
-    let archive = SealedArchive::start(&network, "next", &port, "tuning.rpc.access = 'private'");
-    for (index, expected) in [(2, Value::Null), (3, json!("forbidden"))] {
+    let key =
+        mesa_crypto::KeyFile::read(&network.cluster.get_config(1).key_file).unwrap().key.get_public_key();
+    let added_keys = format!("tuning.rpc = {{ access = 'private', participant_keys = ['{key}'] }}");
+    let archive = SealedArchive::start(&network, "next", &port, &added_keys);
+    // The successor has dropped validator 3, and may remove validator 2 at any time.
+    for (index, expected) in [(1, Value::Null), (2, json!("forbidden")), (3, json!("forbidden"))] {
         let command = format!("token --key validator-{index}/key.json --rpc {}", archive.address);
         let token = network.try_command(&command).unwrap();
         let response = archive.send_request("getRawBlocks", &json!({"firstHeight": 1}), Some(token.trim()));
