@@ -1,10 +1,10 @@
 //! Keeps a catch-up from replaying blocks that only the sets below `trusted_set` have certified.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use mesa_crypto::SetHistory;
-use mesa_types::{Block, BlockId, Hash, Slot};
+use mesa_types::{Block, BlockId, Hash, Slot, ValidatorId};
 use parking_lot::Mutex;
 
 use crate::MAX_RESULT_COUNT;
@@ -19,13 +19,15 @@ const MAX_TRUSTED_ID_COUNT: u64 = 16 * MAX_RESULT_COUNT;
 /// Members report only confirmed blocks, and the last blocks of the preceding set may need our vote to become so.
 #[derive(Default)]
 struct AncestorSearch {
-    /// The lowest height that the members did not report. Each fetch that obtains no id sets it, for one attempt.
+    /// The lowest height that the members did not report. Each fetch that obtains no id sets it, for one round.
     unreported_height: Option<u64>,
+    /// The peers that were asked in this round. Each has its own attempt, so a faulty one cannot use up the others'.
+    asked_peers: BTreeSet<ValidatorId>,
     /// The search ends at this height.
     lowest_height: u64,
     certified_id: Option<BlockId>,
     missing_id: Option<BlockId>,
-    /// Whether an ancestor has arrived since the last attempt.
+    /// Whether an ancestor has arrived since the last round began.
     has_advanced: bool,
     /// By height, the ancestors below the trusted set.
     ids: BTreeMap<u64, BlockId>,
@@ -72,13 +74,24 @@ impl ReplayFilter {
         has_block(&self.trusted_ids.lock()) || has_block(&self.search.lock().ids)
     }
 
-    /// Call it after a refusal, with the highest verified certificate. If the members report no further block, it
-    /// returns an ancestor of the certified block to request.
-    pub fn resume_search(&self, certified_slot: Slot, certified_id: BlockId) -> Option<BlockId> {
+    /// Call it after refusing a block of `peer`, with the highest verified certificate. If the members report no further
+    /// block, it returns an ancestor of the certified block to request from `peer`.
+    pub fn resume_search(
+        &self,
+        peer: ValidatorId,
+        certified_slot: Slot,
+        certified_id: BlockId,
+    ) -> Option<BlockId> {
         let mut search = self.search.lock();
-        search.lowest_height =
-            search.unreported_height.take().filter(|_| certified_slot >= self.start_slot)?;
-        if !std::mem::take(&mut search.has_advanced) && search.certified_id != Some(certified_id) {
+        search.lowest_height = search.unreported_height.filter(|_| certified_slot >= self.start_slot)?;
+        let starts_round = search.asked_peers.is_empty();
+        if !search.asked_peers.insert(peer) {
+            return None;
+        }
+        if starts_round
+            && !std::mem::take(&mut search.has_advanced)
+            && search.certified_id != Some(certified_id)
+        {
             (search.certified_id, search.missing_id) = (Some(certified_id), Some(certified_id));
         }
         search.missing_id
@@ -127,6 +140,8 @@ impl ReplayFilter {
             }
             count = if is_growing { MAX_RESULT_COUNT.min(2 * count) } else { count / 2 };
         }
-        self.search.lock().unreported_height = (count == 0 && height == first_height).then_some(height);
+        let mut search = self.search.lock();
+        search.unreported_height = (count == 0 && height == first_height).then_some(height);
+        search.asked_peers.clear();
     }
 }

@@ -156,8 +156,11 @@ impl Driver {
                 let is_admitted = self.replay_filter.admit_block(&proposal.block, get_progress);
                 if !is_admitted {
                     let certificate = self.replica.get_core().get_highest_certificate();
-                    ancestor_id =
-                        self.replay_filter.resume_search(certificate.get_slot(), certificate.get_block_id());
+                    ancestor_id = self.replay_filter.resume_search(
+                        *from,
+                        certificate.get_slot(),
+                        certificate.get_block_id(),
+                    );
                 }
                 if let Some(id) = ancestor_id {
                     self.peer_sender

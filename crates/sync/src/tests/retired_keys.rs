@@ -91,16 +91,20 @@ fn consensus_receives_an_unreported_block_of_a_retired_set_only_if_it_precedes_a
     let count_admitted = |blocks: &[Block]| {
         blocks.iter().filter(|block| filter.admit_block(block, || (1, start_slot))).count()
     };
+    let [faulty_peer, correct_peer] = [1, 2].map(mesa_types::ValidatorId);
     let resume_search = |certified_slot| {
         count_admitted(&genuine);
         let list_members = || Members::new(committee.clone(), OWN_ID, &[]);
         Peers::with_histories(&histories)
             .run_task(async |fetcher| filter.fetch_ids(fetcher, list_members, 0).await);
-        filter.resume_search(certified_slot, genuine[19].get_id())
+        filter.resume_search(faulty_peer, certified_slot, genuine[19].get_id())
     };
     assert_eq!(resume_search(start_slot), None, "the members have reported blocks");
     assert_eq!(resume_search(Slot(start_slot.0 - 1)), None, "a retired set has signed the certificate");
-    let mut missing_id = resume_search(start_slot);
+    let certified_id = genuine[19].get_id();
+    assert_eq!(resume_search(start_slot), Some(certified_id));
+    assert_eq!(filter.resume_search(faulty_peer, start_slot, certified_id), None, "it has had its attempt");
+    let mut missing_id = filter.resume_search(correct_peer, start_slot, certified_id);
     for index in (10..20).rev() {
         assert_eq!(missing_id, Some(genuine[index].get_id()));
         assert_eq!(filter.record_ancestor(&forged[index]), None);
