@@ -2,5 +2,6 @@
 
 - **Found by** a model tester of the clients' proofs. The wrong answers claimed a height 1,000,000 above the tip. The audit passed, with no unanswered request.
 - **Cause.** An answer at a height that the replay did not reach was dropped without being counted.
-- **Fix.** A height that its slot cannot have is a wrong answer, because each block has a later slot. Any other answer whose height the replay does not reach in time counts as unanswered. It cannot fail the audit, because a replay may lag behind a correct node.
+- **Fix.** A height that its slot cannot have is a wrong answer, because each block has a later slot. So is a height above the end of the node's own blocks, in a page that was requested 5 s after the answer. Any other answer whose height the replay does not reach in time counts as unanswered.
+- **Wrong guess.** The first fix let an answer with a far height and a far slot pass as unanswered, because a replay may lag behind a correct node. The height that the node reports with a page does not depend on that lag, and the audit fails unless it serves those blocks. The 5 s allow for several nodes behind one address.
 - **Tests.** `audit_reports_a_wrong_balance_beside_correct_blocks`.

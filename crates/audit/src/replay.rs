@@ -170,6 +170,10 @@ impl Replay {
         self.feed.insert(Feed::new(Source::Remote, self.get_height())).clone()
     }
 
+    pub(crate) fn get_feed(&self) -> Option<Arc<Feed>> {
+        self.feed.clone()
+    }
+
     /// Returns the checker of blocks. It verifies with a third-party library, which validators use only as a fallback.
     pub fn get_checker(&self) -> mesa_auditor::BlockChecker {
         self.auditor.get_checker().with_library_verifier()

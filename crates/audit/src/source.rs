@@ -1,12 +1,13 @@
 //! Fetches blocks from a validator, one page ahead of the replay.
 
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use mesa_api::methods::{GetRawBlocks, GetStatus, Method, ReadMethod};
 use mesa_api::{ErrorCode, ReadOptions, Response};
 use mesa_auditor::GenesisError;
 use mesa_client::{ClientError, Connection};
-use mesa_served_check::Mismatch;
+use mesa_served_check::{Feed, Mismatch};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -122,13 +123,21 @@ async fn fetch_page(
     connection.read(&method, ReadOptions::CONFIRMED).await.map_err(AuditError::Client)
 }
 
-/// Sends the pages of blocks after `height`, and any errors, until `pages` is closed.
-async fn fetch_pages(address: String, chain_id: String, mut height: u64, pages: mpsc::Sender<Page>) {
+/// Sends the pages of blocks after `height`, and any errors, until `pages` is closed. It tells `feed` of each page.
+async fn fetch_pages(
+    address: String,
+    chain_id: String,
+    mut height: u64,
+    pages: mpsc::Sender<Page>,
+    feed: Option<Arc<Feed>>,
+) {
     let mut connection = None;
     while let Ok(permit) = pages.reserve().await {
+        let request_time = Instant::now();
         let page = fetch_page(&mut connection, &address, &chain_id, height.saturating_add(1)).await;
         let delay = match &page {
             Ok(response) => {
+                feed.iter().for_each(|feed| feed.record_page(request_time, response.context.height));
                 height = height.saturating_add(response.value.len() as u64);
                 let has_backlog = !response.value.is_empty() && height < response.context.height;
                 if has_backlog { Duration::ZERO } else { POLL_INTERVAL }
@@ -163,6 +172,7 @@ pub async fn audit_history(
         hex::encode(replay.get_chain_id()),
         replay.get_height(),
         sender,
+        replay.get_feed(),
     ));
     let mut target_height = None;
     loop {

@@ -73,19 +73,29 @@ fn audit_reports_a_wrong_balance_beside_correct_blocks() {
     assert!(exit_code == Some(1) && report["finding"].is_null(), "{report}");
     assert!(report["wrong_answer"]["difference"].as_str().unwrap().contains("balance"), "{report}");
 
-    let raise_height = |response: &mut Value| {
+    fn raise_field(response: &mut Value, name: &str, value: u64) {
         response
-            .pointer_mut("/result/context/height")
+            .pointer_mut(&format!("/result/context/{name}"))
             .into_iter()
-            .for_each(|height| *height = u32::MAX.into())
+            .for_each(|field| *field = value.into());
+    }
+    let raise_height: fn(&mut Value) = |response| raise_field(response, "height", 1 << 30);
+    let raise_height_and_slot = |response: &mut Value| {
+        raise_field(response, "height", 1 << 30);
+        raise_field(response, "slot", 1 << 31);
     };
-    proxy.set_faults(proxy::Faults {
-        response_alteration: Some(("getBalance", raise_height)),
-        ..Default::default()
-    });
-    let (exit_code, report) = run_audit(&proxy.address, &genesis_path, None);
-    assert_eq!(exit_code, Some(1), "{report}");
-    assert!(report["wrong_answer"]["difference"].as_str().unwrap().contains("context.height"), "{report}");
+    for alter_response in [raise_height, raise_height_and_slot] {
+        proxy.set_faults(proxy::Faults {
+            response_alteration: Some(("getBalance", alter_response)),
+            ..Default::default()
+        });
+        let (exit_code, report) = run_audit(&proxy.address, &genesis_path, None);
+        assert_eq!(exit_code, Some(1), "{report}");
+        assert!(
+            report["wrong_answer"]["difference"].as_str().unwrap().contains("context.height"),
+            "{report}"
+        );
+    }
 }
 
 #[test]

@@ -12,14 +12,17 @@ use mesa_auditor::{Auditor, BlockHeader, BlockResult, Hash, Table, ValidatorSet}
 use parking_lot::Mutex;
 
 use crate::block::{AuditedBlock, BlockOrigin, BlockState};
+use crate::hold_copy::HoldChunk;
 use crate::reference::Reference;
 
 /// A confirmed block that does not fit the queue is dropped, and the checker starts again after the gap.
 const MAX_QUEUED_BLOCKS: usize = 256;
 const REPLAY_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_SAMPLE_REQUESTS: usize = 256;
+/// A validator's auditor copies at most 8 MiB of holds per block.
+const MAX_CHUNK_HOLD_COUNT: usize = 1 << 18;
 
-/// Every table but the wallets and the accounts.
+/// The assets and the markets, with their seats and orders.
 pub(crate) type SmallTables = BTreeMap<Table, Vec<u8>>;
 
 /// Where the checked validator runs.
@@ -53,6 +56,7 @@ pub(crate) enum SampleRequest {
 pub(crate) struct ObservedBlock {
     pub block: Arc<AuditedBlock>,
     pub tables: Option<SmallTables>,
+    pub holds: Option<HoldChunk>,
 }
 
 /// The heights between which the server's latest block at one commitment lies.
@@ -89,6 +93,7 @@ pub struct StateSample {
     sampled_wallets: Vec<(u32, Wallet)>,
     sampled_accounts: Vec<(u32, Account)>,
     pub(crate) tables: Option<SmallTables>,
+    pub(crate) holds: Option<HoldChunk>,
 }
 
 /// Collects what the checker compares.
@@ -101,6 +106,11 @@ pub struct Feed {
     is_sampled: bool,
     sample_requests: Mutex<Vec<SampleRequest>>,
     needs_tables: AtomicBool,
+    /// The first index of the requested chunk of holds.
+    requested_hold_index: Mutex<Option<usize>>,
+    max_chunk_hold_count: usize,
+    /// The last page of blocks from a remote server: when it was requested, and the confirmed height that it reported.
+    last_page: Mutex<Option<(Instant, u64)>>,
     pub(crate) counters: Counters,
 }
 
@@ -113,7 +123,18 @@ impl Feed {
     /// Starts at a new `reference`, and keeps it up to date. `is_sampled` says whether a checker runs too.
     pub fn from_reference(reference: Arc<Reference>, is_sampled: bool) -> Arc<Self> {
         let feed = Self::build_feed(Source::Local, reference.get_base_height());
-        Arc::new(Self { reference: Some(reference), is_sampled, needs_tables: is_sampled.into(), ..feed })
+        Arc::new(Self {
+            reference: Some(reference),
+            is_sampled,
+            needs_tables: is_sampled.into(),
+            requested_hold_index: Mutex::new(is_sampled.then_some(0)),
+            ..feed
+        })
+    }
+
+    #[cfg(test)]
+    pub(crate) fn with_chunk_size(base_height: u64, max_chunk_hold_count: usize) -> Self {
+        Self { max_chunk_hold_count, ..Self::build_feed(Source::Local, base_height) }
     }
 
     fn build_feed(source: Source, base_height: u64) -> Self {
@@ -134,6 +155,10 @@ impl Feed {
             is_sampled: true,
             sample_requests: Mutex::default(),
             needs_tables: AtomicBool::new(true),
+            requested_hold_index: Mutex::new(Some(0)),
+            // No vote waits for a replay, and an ended chain has no later block for a further chunk.
+            max_chunk_hold_count: if source == Source::Local { MAX_CHUNK_HOLD_COUNT } else { usize::MAX },
+            last_page: Mutex::default(),
             counters: Counters::default(),
         }
     }
@@ -158,6 +183,7 @@ impl Feed {
             sampled_wallets: Vec::new(),
             sampled_accounts: Vec::new(),
             tables: None,
+            holds: None,
         };
         let requests = std::mem::take(&mut *self.sample_requests.lock());
         for request in requests {
@@ -172,6 +198,8 @@ impl Feed {
             }
         }
         state.tables = self.needs_tables.swap(false, Ordering::Relaxed).then(|| copy_small_tables(auditor));
+        let hold_index = self.requested_hold_index.lock().take();
+        state.holds = hold_index.map(|index| HoldChunk::copy_from(auditor, index, self.max_chunk_hold_count));
         state
     }
 
@@ -184,8 +212,15 @@ impl Feed {
         result: Arc<BlockResult>,
     ) {
         let header = BlockHeader::decode(header_bytes).expect("the auditor has executed the block");
-        let StateSample { global, wallet_count, account_count, sampled_wallets, sampled_accounts, tables } =
-            sample;
+        let StateSample {
+            global,
+            wallet_count,
+            account_count,
+            sampled_wallets,
+            sampled_accounts,
+            tables,
+            holds,
+        } = sample;
         let state =
             BlockState { result, global, wallet_count, account_count, sampled_wallets, sampled_accounts };
         let block = AuditedBlock::new(
@@ -200,7 +235,7 @@ impl Feed {
         if header.height > progress.confirmed.announced
             && progress.executed.iter().all(|other| other.block.head != block.head)
         {
-            progress.executed.push(ObservedBlock { block: Arc::new(block), tables });
+            progress.executed.push(ObservedBlock { block: Arc::new(block), tables, holds });
         }
     }
 
@@ -279,11 +314,25 @@ impl Feed {
     pub(crate) fn request_tables(&self) {
         self.needs_tables.store(true, Ordering::Relaxed);
     }
+
+    /// Asks for a chunk of holds from `first_index` on, as of the next executed block.
+    pub(crate) fn request_holds(&self, first_index: usize) {
+        *self.requested_hold_index.lock() = Some(first_index);
+    }
+
+    /// Records that a remote server's blocks ended at `served_height` when it answered a request of `request_time`.
+    pub fn record_page(&self, request_time: Instant, served_height: u64) {
+        *self.last_page.lock() = Some((request_time, served_height));
+    }
+
+    pub(crate) fn get_last_page(&self) -> Option<(Instant, u64)> {
+        *self.last_page.lock()
+    }
 }
 
 pub(crate) fn copy_small_tables(auditor: &Auditor) -> SmallTables {
     let books =
         (0..auditor.get_table_length(Table::Markets)).flat_map(|id| [Table::Seats(id), Table::Orders(id)]);
-    let tables = [Table::Assets, Table::Holds, Table::Markets].into_iter().chain(books);
+    let tables = [Table::Assets, Table::Markets].into_iter().chain(books);
     tables.map(|table| (table, auditor.get_table_bytes(table).to_vec())).collect()
 }

@@ -16,6 +16,7 @@ mod clock;
 mod endings;
 mod expected;
 mod feed;
+mod hold_copy;
 mod kinds;
 mod messages;
 mod order_updates;

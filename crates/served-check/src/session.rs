@@ -25,6 +25,9 @@ use crate::window::Window;
 
 /// The longest wait for one message, or for the block that it names.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// A remote server must serve the block of an answer within this time. It exceeds the lag of a node that is not stale,
+/// because the blocks may come from another node behind the same address.
+const MAX_BLOCK_DELAY: Duration = Duration::from_secs(5);
 /// While it waits for a message, the session takes the confirmed blocks this often.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Longer messages are not decoded a second time with the clients' types.
@@ -124,11 +127,19 @@ impl Session {
         for observed in queue.recv_timeout(timeout).into_iter().chain(queue.try_iter().take(queue.len())) {
             self.kinds.add_block(&observed.block, self.feed.source);
             self.clock.add_header(&observed.block.header);
+            let previous_index = self.window.hold_copy.get_missing_index();
             self.window.push_block(observed);
-            if !self.window.has_tables()
-                && self.window.get_tip_height().is_multiple_of(TABLE_REQUEST_INTERVAL_BLOCKS)
-            {
+            let repeats_requests = self.window.get_tip_height().is_multiple_of(TABLE_REQUEST_INTERVAL_BLOCKS);
+            if !self.window.has_tables() && repeats_requests {
                 self.feed.request_tables();
+            }
+            if let Some(index) = self
+                .window
+                .hold_copy
+                .get_missing_index()
+                .filter(|index| repeats_requests || Some(*index) != previous_index)
+            {
+                self.feed.request_holds(index);
             }
         }
     }
@@ -140,8 +151,20 @@ impl Session {
 
     /// Waits until the window has reached `height`.
     pub fn wait_for_height(&mut self, height: u64) -> CheckResult {
-        let deadline = Instant::now() + ANSWER_TIMEOUT;
+        let start_time = Instant::now();
+        let mut deadline = start_time + ANSWER_TIMEOUT;
         while self.window.get_tip_height() < height {
+            // The replay may lag, but the server's own blocks must not.
+            if let Some((request_time, served_height)) =
+                self.feed.get_last_page().filter(|page| page.1 < height)
+            {
+                ensure_correct!(
+                    request_time < start_time + MAX_BLOCK_DELAY,
+                    "context.height is {height}, expected at most {served_height}, where the server's blocks ended \
+                     {MAX_BLOCK_DELAY:?} later"
+                );
+                deadline = deadline.max(request_time + ANSWER_TIMEOUT);
+            }
             // A local server has no block that the feed was not given, unless the feed had to drop it.
             let is_announced = height <= self.feed.get_bounds(false).announced;
             if Instant::now() > deadline || is_announced && self.feed.confirmed_blocks.1.is_empty() {

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use crate::block::AuditedBlock;
 use crate::clock::Clock;
 use crate::expected::encode_record;
-use crate::feed::{Feed, Source, copy_small_tables};
+use crate::feed::{Feed, Source};
 use crate::messages::MessageChecker;
 use crate::parts::list_indexed_references;
 use crate::reference::Reference;
@@ -19,20 +19,38 @@ use crate::verdict::Failure;
 use crate::window::Window;
 
 /// Executes and confirms each block, and then calls `visit`.
-fn replay_vectors(mut visit: impl FnMut(&Auditor, &Window, &AuditedBlock)) {
+fn replay_vectors(visit: impl FnMut(&Auditor, &Window, &AuditedBlock)) {
+    replay_with_chunks(0, usize::MAX, visit);
+}
+
+/// Like [`replay_vectors`]. The window starts at `first_height`, and gets `max_hold_count` holds with every second block.
+fn replay_with_chunks(
+    first_height: u64,
+    max_hold_count: usize,
+    mut visit: impl FnMut(&Auditor, &Window, &AuditedBlock),
+) {
     let vectors: Value =
         serde_json::from_str(include_str!("../../../docs/execution-vectors-5.json")).unwrap();
     let decode_hex = |text: &Value| hex::decode(text.as_str().unwrap()).unwrap();
     let mut auditor = Auditor::load_snapshot(&decode_hex(&vectors["snapshot"])[..]).unwrap();
     auditor.set_genesis(&GenesisValidators::parse_json(vectors["genesis"].to_string().as_bytes()).unwrap());
-    let (feed, mut window) = (Feed::new(Source::Local, auditor.get_head().height), Window::default());
+    let (feed, mut window) =
+        (Feed::with_chunk_size(auditor.get_head().height, max_hold_count), Window::default());
     for block in vectors["blocks"].as_array().unwrap() {
         let (header, payload) = (decode_hex(&block["header"]), decode_hex(&block["payload"]));
         let checked = auditor.get_checker().check_block(&header, &payload).unwrap();
         let (result, head) = (auditor.execute_block(&checked).unwrap(), auditor.get_head());
         feed.observe_block(&auditor, &header, payload.into(), Arc::new(result));
         feed.confirm_block(head.block_id, head.height, head.compute_result_hash());
-        window.push_block(feed.confirmed_blocks.1.try_recv().unwrap());
+        let observed = feed.confirmed_blocks.1.try_recv().unwrap();
+        assert!(observed.holds.as_ref().is_none_or(|chunk| chunk.holds.len() <= max_hold_count));
+        if head.height < first_height {
+            continue;
+        }
+        window.push_block(observed);
+        if let Some(index) = window.hold_copy.get_missing_index().filter(|_| head.height % 2 == 0) {
+            feed.request_holds(index);
+        }
         window.advance_base(head.height.saturating_sub(3));
         visit(&auditor, &window, window.get_tip().unwrap());
     }
@@ -41,17 +59,20 @@ fn replay_vectors(mut visit: impl FnMut(&Auditor, &Window, &AuditedBlock)) {
 #[test]
 fn live_holds_equal_those_of_the_auditor() {
     let mut hold_count = 0;
-    replay_vectors(|auditor, window, block| {
-        let mut expected: Vec<Hold> = bytemuck::pod_collect_to_vec(&auditor.get_table_bytes(Table::Holds));
-        expected.retain(|hold| hold.amount > 0);
-        let mut actual = Vec::from_iter(window.iter_live_holds(block.head.height).unwrap());
-        for holds in [&mut actual, &mut expected] {
-            holds.sort_by_key(|hold| (hold.from, hold.hold_id));
-        }
-        assert_eq!(actual, expected);
-        hold_count += actual.len();
-    });
+    replay_vectors(|auditor, window, _| hold_count += compare_live_holds(auditor, window).unwrap());
     assert!(hold_count > 0, "the vectors have no live hold");
+}
+
+/// Returns the number of live holds, or `None` if `window` does not know them.
+fn compare_live_holds(auditor: &Auditor, window: &Window) -> Option<usize> {
+    let mut expected: Vec<Hold> = bytemuck::pod_collect_to_vec(&auditor.get_table_bytes(Table::Holds));
+    expected.retain(|hold| hold.amount > 0);
+    let mut actual = Vec::from_iter(window.iter_live_holds(window.get_tip_height())?);
+    for holds in [&mut actual, &mut expected] {
+        holds.sort_by_key(|hold| (hold.from, hold.hold_id));
+    }
+    assert_eq!(actual, expected);
+    Some(actual.len())
 }
 
 #[test]
@@ -119,21 +140,25 @@ fn tables_are_copied_only_for_a_sampled_feed() {
     replay_vectors(|auditor, _, _| {
         for is_sampled in [false, true] {
             let feed = Feed::from_reference(Reference::new(auditor, Box::new(drop)), is_sampled);
-            assert_eq!(feed.sample_state(auditor).tables.is_some(), is_sampled);
+            let sample = feed.sample_state(auditor);
+            assert_eq!([sample.tables.is_some(), sample.holds.is_some()], [is_sampled; 2]);
+            assert!(sample.tables.is_none_or(|tables| !tables.contains_key(&Table::Holds)));
         }
     });
 }
 
 /// The table has up to 2^28 records of 32 bytes, and the auditor executes no block during the copy.
 #[test]
-#[should_panic(expected = "the auditor's thread copied the whole hold table")]
-fn known_issue_the_sampled_check_copies_the_whole_hold_table() {
-    let mut lengths = (0, 0);
-    replay_vectors(|auditor, _, _| {
-        let copied_bytes = copy_small_tables(auditor).get(&Table::Holds).map_or(0, Vec::len);
-        lengths = (copied_bytes, auditor.get_table_bytes(Table::Holds).len());
+fn a_hold_table_that_changes_between_its_chunks_is_copied_correctly() {
+    let mut heights = Vec::new();
+    replay_vectors(|auditor, _, block| {
+        heights.extend((auditor.get_table_length(Table::Holds) > 1).then_some(block.head.height))
     });
-    let (copied_bytes, table_bytes) = lengths;
-    assert!(table_bytes > 0, "the vectors have no hold");
-    assert!(copied_bytes < table_bytes, "the auditor's thread copied the whole hold table");
+    let mut hold_count = 0;
+    for first_height in heights {
+        replay_with_chunks(first_height, 1, |auditor, window, _| {
+            hold_count += compare_live_holds(auditor, window).unwrap_or(0)
+        });
+    }
+    assert!(hold_count > 0, "no copy of several chunks had a live hold");
 }

@@ -1,6 +1,6 @@
 //! The latest confirmed blocks, and the state after each of them.
 //!
-//! The small tables are copied whole. A wallet or an account is known from the last block that wrote or sampled it.
+//! The small tables and the holds are copied whole. A wallet or an account is known from the last block that wrote or sampled it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -11,6 +11,7 @@ use mesa_auditor::records::{Account, Hold, NONE, Policy, TradeSequence, Wallet};
 
 use crate::block::{AuditedBlock, BlockState};
 use crate::feed::{ObservedBlock, SmallTables};
+use crate::hold_copy::{HoldCopy, iter_written_holds};
 use crate::reference::RETAINED_FINALIZED_BLOCKS;
 
 /// Beyond either limit, only the blocks that the reference retains too are kept.
@@ -24,6 +25,7 @@ pub(crate) struct Window {
     byte_count: usize,
     /// The small tables after the block at this height.
     base: Option<(u64, SmallTables)>,
+    pub hold_copy: HoldCopy,
     /// An earlier block that was fetched from the server.
     pub fetched_block: Option<Arc<AuditedBlock>>,
 }
@@ -41,12 +43,15 @@ fn apply_changes<R: Pod>(records: &mut Vec<R>, table: Table, state: &BlockState)
 }
 
 impl Window {
-    pub fn push_block(&mut self, ObservedBlock { block, tables }: ObservedBlock) {
+    pub fn push_block(&mut self, ObservedBlock { block, tables, holds }: ObservedBlock) {
         if self.blocks.back().is_some_and(|tip| tip.head.block_id != block.header.parent_id) {
             *self = Self::default();
         }
         if self.base.is_none() {
             self.base = tables.map(|tables| (block.head.height, tables));
+        }
+        if let Some(state) = block.get_state() {
+            self.hold_copy.add_block(state, holds);
         }
         self.byte_count += block.estimate_bytes();
         self.blocks.push_back(block);
@@ -62,7 +67,11 @@ impl Window {
                 for table in changed_tables.filter(|table| {
                     !matches!(
                         table,
-                        Table::Wallets | Table::Accounts | Table::Policies | Table::TradeSequences
+                        Table::Wallets
+                            | Table::Accounts
+                            | Table::Holds
+                            | Table::Policies
+                            | Table::TradeSequences
                     )
                 }) {
                     apply_changes(tables.entry(table).or_default(), table, state);
@@ -70,6 +79,13 @@ impl Window {
                 height += 1;
             }
             self.base = Some((height, tables));
+        }
+        while let Some(height) = self.hold_copy.height.filter(|height| *height < finalized_height)
+            && let Some(state) =
+                self.find_position(height + 1).and_then(|position| self.blocks[position].get_state())
+        {
+            apply_changes(&mut self.hold_copy.holds, Table::Holds, state);
+            self.hold_copy.height = Some(height + 1);
         }
         while (self.blocks.len() > MAX_BLOCKS || self.byte_count > MAX_BYTES)
             && self.blocks.len() > 1
@@ -119,19 +135,15 @@ impl Window {
 
     /// Yields the live holds after the block at `height`, in any order. It does not copy the table, which can be large.
     pub fn iter_live_holds(&self, height: u64) -> Option<impl Iterator<Item = Hold>> {
-        let (base_height, tables) = self.base.as_ref().filter(|(base_height, _)| *base_height <= height)?;
+        let base_height = self.hold_copy.height.filter(|base_height| *base_height <= height)?;
         let mut written = BTreeMap::new();
         for height in base_height + 1..=height {
-            let changes = self.get_state(height)?.result.iter_changes();
-            for changes in changes.filter(|changes| changes.table == Table::Holds) {
-                written.extend(changes.iter_records().map(|(index, _, after)| (index, after)));
-            }
+            written.extend(iter_written_holds(self.get_state(height)?));
         }
         let mut written_indexes = Vec::from_iter(written.keys().copied()).into_iter().peekable();
-        let base_records = (0..).zip(tables.get(&Table::Holds)?.chunks_exact(size_of::<Hold>()));
+        let base_records = self.hold_copy.holds.iter().copied().enumerate();
         let unwritten = base_records.filter(move |(index, _)| written_indexes.next_if_eq(index).is_none());
-        let holds = unwritten.chain(written).map(|(_, bytes)| bytemuck::pod_read_unaligned::<Hold>(bytes));
-        Some(holds.filter(|hold| hold.amount > 0))
+        Some(unwritten.chain(written).map(|(_, hold)| hold).filter(|hold| hold.amount > 0))
     }
 
     fn find_record<R: Pod>(
