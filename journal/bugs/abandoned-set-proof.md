@@ -24,3 +24,6 @@ With a wrong set the chain may never get that far, so a stalled validator also d
 **Cost.** One more query per round of a stalled validator that has an unfinalized set. A client that fetched such a proof refuses the real set's confirmations until it is created again.
 
 **Tests.** `the_proof_of_an_abandoned_set_is_dropped`, `consensus_ignores_the_proof_of_an_abandoned_set_from_a_peer`, `a_plan_abandons_the_certificates_of_an_unknown_validator_set`, `apply_drops_an_abandoned_set_whose_proof_is_below_the_plan`.
+
+**Still open.** A validator that catches up can take the proof before its finalized state contradicts it, and then verifies no block from the set's start on: `known_issue_a_validator_that_catches_up_takes_the_proof_of_an_abandoned_set`.
+The evidence against the proof would be a later confirmation by the preceding set. That is exactly what the retired keys of a real change can forge, so acting on it would let them take a stored set from any lagging validator. Asking 1/3 of the new set's stake instead is safe, but needs a new query, and fails if the abandoned set's members never ran. Neither was built.

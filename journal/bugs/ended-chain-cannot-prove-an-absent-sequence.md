@@ -1,0 +1,10 @@
+# An ended chain cannot prove that a trade sequence is absent (limit)
+
+**Found by** reading [rules-version-5.md](../rules-version-5.md). Resolving a transaction with a wallet's first trade nonce fails without `--trust-node`, unless it revokes the wallet's last trade key. It gives no wrong answer.
+
+**What is affected.** Without a sequence no trade key is granted, so only a `revoke_trade_key` can have that nonce. One that names another key would have failed, and cost only its fee. A trade that was signed before its grant applied is affected too.
+
+**Why no short proof exists.** Sequences are appended in the order of their opening, and the wallet's record does not mark one. Any leaf that a proof omits can be this wallet's, so a proof of absence is the whole table. That has every trader's nonce, which a private node must not reveal.
+A mark in the wallet's record needs a new rules version, and would not help a chain that has ended without it. A method that returns the whole table to participants is possible, and was not built.
+
+**Test.** `an_unsent_first_revocation_resolves_after_a_recovery` shows both cases.
