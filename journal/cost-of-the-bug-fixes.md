@@ -11,7 +11,9 @@ Commits 5375cf57 and 0d55600c ran alternately, three times each, on one otherwis
 
 The host delayed the first run of 5375cf57 and the last of 0d55600c. Against the two steady runs of 5375cf57, the fixes add 0.4 to 2.7 ms to the p99 and 4 to 9% of CPU time. They were measured only together, so the share of each is unknown.
 
-Each run also timed another wallet's payments beside [failing orders](bugs/failing-orders-delay-payments.md):
+With 3M wallets and 20M accounts, [later runs of 6e39aa8a](where-the-time-goes.md) showed no cost. Five validators in five sites took 49.1 to 52.9 µs per transaction, against 50.4 to 51.9, with the same p99 of 72 to 73 ms.
+
+Each of the first runs also timed another wallet's payments beside [failing orders](bugs/failing-orders-delay-payments.md):
 
 | Flood | 5375cf57, the slowest payment in s | 0d55600c |
 | --- | --- | --- |
