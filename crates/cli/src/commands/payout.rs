@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use mesa_api::methods::{GetSlot, GetStatus};
 use mesa_api::{Commitment, ReadOptions};
-use mesa_types::Leg;
 use mesa_types::batch::BATCH_RULES_VERSION;
+use mesa_types::{Leg, Slot};
 
 use crate::output::OutputFormat;
 use crate::payout::accounts::{Accounts, check_funds};
@@ -354,20 +354,11 @@ impl<'a> Payout<'a> {
         transfers: &'s [Transfer<'s>],
         journal_state: &'s JournalState,
         first_height: u64,
-        options: ReadOptions,
+        end_slot: Slot,
     ) -> Search<'s> {
-        let (sender, since_ms) = (&self.sender, self.arguments.since);
-        let (client, node_cache) = (sender.get_client(), &self.node_cache);
         Search {
-            sender,
-            client,
-            node_cache,
-            transfers,
-            journal_state,
-            first_height,
-            since_ms,
-            earlier_holds: None,
-            options,
+            since_ms: self.arguments.since,
+            ..Search::new(&self.sender, &self.node_cache, transfers, journal_state, first_height, end_slot)
         }
     }
 
@@ -393,7 +384,7 @@ impl<'a> Payout<'a> {
         {
             return Ok((build_plan(&[])?, checkpoint));
         }
-        let search = self.build_search(transfers, journal_state, first_height, options);
+        let search = self.build_search(transfers, journal_state, first_height, checkpoint.slot);
         let first_nonce = self.select_first_nonce(journal_state, &cutoffs, first_height);
         let earlier =
             EarlierChains::search_chains(&search, &cutoffs, first_nonce).await.context(SEARCH_ERROR)?;
@@ -460,7 +451,7 @@ impl<'a> Payout<'a> {
             0,
         );
         let first_height = self.select_first_height(&cutoffs, options).await?;
-        let search = self.build_search(&transfers, journal_state, first_height, options);
+        let search = self.build_search(&transfers, journal_state, first_height, payer.context.slot);
         let earlier = EarlierChains::search_chains(&search, &cutoffs, u64::MAX).await?;
         let payments = earlier.list_with(earlier.continue_search(search).list_unproven_payments().await?);
         let conflicts = transfers.iter().zip(describe_conflicts(&transfers, &cutoffs, &payments));

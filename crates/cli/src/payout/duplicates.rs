@@ -435,23 +435,17 @@ pub async fn select_action(sender: &Sender, journal_state: &JournalState) -> any
     let Some(first_height) = journal_state.decisions.end_height.filter(|_| expiry_slot > slot) else {
         return Ok(Action::Cancel);
     };
-    let options = ReadOptions::CONFIRMED.with_min_slot(slot);
-    let search = Search {
-        sender,
-        client: sender.get_client(),
-        node_cache: &NodeCache::default(),
-        transfers: &transfers,
-        journal_state,
-        first_height,
-        since_ms: None,
-        earlier_holds: None,
-        options,
-    };
+    let node_cache = NodeCache::default();
+    let search = Search::new(sender, &node_cache, &transfers, journal_state, first_height, slot);
+    Ok(if has_later_match(&search).await? { Action::Cancel } else { Action::Resend })
+}
+
+/// Whether a payment from the first height of `search` on matches one of its rows.
+pub async fn has_later_match(search: &Search<'_>) -> anyhow::Result<bool> {
     let mut payments =
         search.list_proven_payments().await.context("cannot search the ledger for later payments")?;
-    payments.retain(|earlier| !earlier.is_before(Cutoff::Height(first_height)));
-    let has_match = !list_conflicts(&transfers, &payments).is_empty();
-    Ok(if has_match { Action::Cancel } else { Action::Resend })
+    payments.retain(|earlier| !earlier.is_before(Cutoff::Height(search.first_height)));
+    Ok(!list_conflicts(search.transfers, &payments).is_empty())
 }
 
 #[cfg(test)]

@@ -255,7 +255,29 @@ pub struct Search<'a> {
     pub options: ReadOptions,
 }
 
-impl Search<'_> {
+impl<'a> Search<'a> {
+    /// Builds a search of the current chain, from `first_height` to at least `end_slot`.
+    pub fn new(
+        sender: &'a Sender,
+        node_cache: &'a NodeCache,
+        transfers: &'a [Transfer<'a>],
+        journal_state: &'a JournalState,
+        first_height: u64,
+        end_slot: Slot,
+    ) -> Self {
+        Self {
+            sender,
+            client: sender.get_client(),
+            node_cache,
+            transfers,
+            journal_state,
+            first_height,
+            since_ms: None,
+            earlier_holds: None,
+            options: ReadOptions::CONFIRMED.with_min_slot(end_slot),
+        }
+    }
+
     /// Returns the record that consumed `nonce` of the payer, unless it may precede the search and is pruned.
     pub async fn read_nonce_record(&self, nonce: u64) -> anyhow::Result<Option<TransactionRecord>> {
         let (client, wallet) = (self.client, self.sender.wallet.get_id());

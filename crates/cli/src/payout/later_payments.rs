@@ -6,7 +6,7 @@ use anyhow::{Context, bail, ensure};
 use mesa_api::{ErrorCode, ReadOptions, TransactionRecord};
 use mesa_types::{Instruction, Slot};
 
-use super::duplicates::{format_conflicts, list_conflicts};
+use super::duplicates::{format_conflicts, has_later_match, list_conflicts};
 use super::earlier_payments::{EarlierPayment, NodeCache, Search, Transfer};
 use super::node_searches::{NodeSearches, UnconfirmedSearch};
 use super::own_transactions::{NonceBounds, RunningPayout};
@@ -95,8 +95,8 @@ pub async fn check_earlier_run(
     if paid.is_empty() {
         return Ok(());
     }
-    let (client, options) = (sender.get_client(), ReadOptions::CONFIRMED.with_min_slot(slot));
-    let error = client.read_header(first_height, options).await.err();
+    let search = Search::new(sender, node_cache, &paid, journal_state, first_height, slot);
+    let error = search.client.read_header(first_height, search.options).await.err();
     if error.is_some_and(|error| error.get_code() == Some(ErrorCode::HistoryUnavailable)) {
         eprintln!(
             "Warning: the listed nodes have pruned height {first_height}, so the {} rows that the previous run paid \
@@ -105,17 +105,6 @@ pub async fn check_earlier_run(
         );
         return Ok(());
     }
-    let search = Search {
-        sender,
-        client,
-        node_cache,
-        transfers: &paid,
-        journal_state,
-        first_height,
-        since_ms: None,
-        earlier_holds: None,
-        options,
-    };
     let mut payments = list_new_payments(&search).await?;
     // A later payment was not in flight with the row. It may be next month's.
     payments.retain(|payment| payment.record.as_ref().is_some_and(|record| record.slot <= slot));
@@ -227,6 +216,17 @@ impl<'a> LaterPayments<'a> {
         check_unpaid_rows(unpaid, &payments)
     }
 
+    /// Whether a payment of the running round, up to at least `end_slot`, matches one of the `unsent` rows.
+    pub async fn has_match_in_round(
+        &self,
+        unsent: &[Transfer<'_>],
+        journal_state: &JournalState,
+        end_slot: Slot,
+    ) -> anyhow::Result<bool> {
+        let search = self.build_search(unsent, journal_state, end_slot);
+        has_later_match(&Search { first_height: self.checked_height, ..search }).await
+    }
+
     /// Builds the search from the checkpoint to at least `end_slot`.
     fn build_search<'s>(
         &'s self,
@@ -235,19 +235,7 @@ impl<'a> LaterPayments<'a> {
         end_slot: Slot,
     ) -> Search<'s> {
         let Self { sender, node_cache, checkpoint: start, .. } = *self;
-        let (client, first_height) = (sender.get_client(), start.end_height);
-        let options = ReadOptions::CONFIRMED.with_min_slot(end_slot.max(start.slot));
-        Search {
-            sender,
-            client,
-            node_cache,
-            transfers,
-            journal_state,
-            first_height,
-            since_ms: None,
-            earlier_holds: None,
-            options,
-        }
+        Search::new(sender, node_cache, transfers, journal_state, start.end_height, end_slot.max(start.slot))
     }
 
     /// Returns the payments since the first search, of which none matches one of `transfers`.

@@ -1,8 +1,11 @@
 //! Sends a payout's rows in rounds, so that no two payouts interleave (`journal/payout-rounds.md`).
 //!
 //! A round's transactions have consecutive nonces, which one of them reserves. Normally that is its first transfer, at
-//! the nonce of the searched state. A busy payer on the wallet always consumes that nonce first. The round then starts
-//! with `noop`s, of which any one makes the reservation, and searches up to that one before it sends a payment.
+//! the nonce of the searched state, and each further one is sent once its predecessor is proven. So no unsearched
+//! transaction of the payer precedes a payment.
+//!
+//! A busy payer on the wallet always consumes such a nonce first. The round then starts with `noop`s, of which any one
+//! makes the reservation, searches up to that one, and sends the rest together.
 
 use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
@@ -10,10 +13,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use indicatif::ProgressBar;
 use mesa_api::limits::MAX_BATCH_TRANSACTIONS;
-use mesa_api::{Commitment, EventInfo};
+use mesa_api::{Commitment, EventInfo, ReadOptions};
 use mesa_client::{Outcome, Resolution, SignedTransaction, TransactionState, Wallet};
 use mesa_types::batch::{self, split_payments};
-use mesa_types::{Instruction, Reference};
+use mesa_types::{Envelope, Instruction, Reference};
 
 use super::accounts::check_funds;
 use super::earlier_payments::Transfer;
@@ -24,12 +27,12 @@ use crate::wallet::journal::{Action, Attempt, Entry, FinalOutcome, Journal, Reco
 use crate::wallet::sender::Sender;
 use crate::wallet::terms::extract_transfer;
 
-/// The fewest rows of a round without batches, which shrinks on a slow link.
+/// The fewest rows of a round, without batches and with them.
 const MIN_ROUND_TRANSFERS: usize = 16;
 const MIN_ROUND_ROWS: usize = MAX_BATCH_TRANSACTIONS;
 /// The receipts of this many batched rows fit in one response.
 const MAX_ROUND_ROWS: usize = 16_384;
-/// A round of batches gets the rows that the previous one would have paid in this time, which is half a request timeout.
+/// A round gets the rows that the previous one would have paid in this time, which is half a request timeout.
 const ROUND_DURATION: Duration = Duration::from_secs(4);
 const MIN_NOOP_COUNT: usize = 8;
 const MAX_NOOP_COUNT: usize = MAX_BATCH_TRANSACTIONS / 2;
@@ -121,7 +124,8 @@ impl Rounds<'_> {
         mut unpaid: Vec<Transfer<'_>>,
         mut next_nonce: u64,
     ) -> anyhow::Result<()> {
-        let (mut row_limit, mut noop_count, mut stalled_count) = (MIN_ROUND_ROWS, 0, 0);
+        let min_row_count = if self.uses_batches { MIN_ROUND_ROWS } else { MIN_ROUND_TRANSFERS };
+        let (mut row_limit, mut noop_count, mut stalled_count) = (min_row_count, 0, 0);
         let (sender, mut wallet_copy, mut previous_contention) = (self.sender, None, Contention::None);
         self.later_payments.check_new_blocks(&[], &unpaid, self.journal).await?;
         while !unpaid.is_empty() {
@@ -141,10 +145,9 @@ impl Rounds<'_> {
             let wallet = wallet_copy.as_ref().unwrap_or(&sender.wallet);
             wallet.observe_chain_nonce(next_nonce);
             if !self.uses_batches {
-                row_limit = wallet
-                    .get_client()
-                    .get_batch_limit()
-                    .clamp(MIN_ROUND_TRANSFERS, MAX_BATCH_TRANSACTIONS - noop_count);
+                let batch_limit = wallet.get_client().get_batch_limit();
+                row_limit =
+                    row_limit.min(batch_limit).clamp(min_row_count, MAX_BATCH_TRANSACTIONS - noop_count);
             }
             let (row_count, start_time) = (row_limit.min(unpaid.len()), Instant::now());
             let first_attempt = self.journal.get_state().attempts.len();
@@ -164,12 +167,14 @@ impl Rounds<'_> {
             noop_count = match (previous_contention, contention) {
                 // After one payment of another payer, a second attempt costs no fee.
                 (_, Contention::None) | (Contention::None, _) => 0,
+                // An occasional payer does not justify sending payments together.
+                _ if noop_count == 0 && 2 * paid.len() >= row_count => 0,
                 (_, Contention::Absorbed(count)) => (2 * count).clamp(MIN_NOOP_COUNT, MAX_NOOP_COUNT),
                 (_, Contention::Superseded) => (2 * noop_count).clamp(MIN_NOOP_COUNT, MAX_NOOP_COUNT),
             };
             previous_contention = contention;
-            let affordable_count = row_count as f64 * ROUND_DURATION.div_duration_f64(duration);
-            row_limit = (affordable_count as usize).clamp(MIN_ROUND_ROWS, MAX_ROUND_ROWS);
+            let affordable_count = paid.len() as f64 * ROUND_DURATION.div_duration_f64(duration);
+            row_limit = (affordable_count as usize).clamp(min_row_count, MAX_ROUND_ROWS);
         }
         self.progress.finish_and_clear();
         Ok(())
@@ -219,13 +224,16 @@ impl Rounds<'_> {
         };
         let first_attempt = self.journal.get_state().attempts.len();
         self.record_payments(&transactions[noop_count..], &payment_counts, unpaid)?;
-        let (head, tail) = transactions[first_index.min(noop_count)..].split_at(usize::from(noop_count == 0));
-        let mut results = self.send_transactions(wallet, head).await?;
-        if results.iter().all(|(outcome, _)| outcome.get_applied().is_some()) {
-            results.extend(self.send_transactions(wallet, tail).await?);
-        }
-        self.record_results(wallet, results.split_off(noop_count.saturating_sub(first_index)), first_attempt)
-            .await?;
+        let results = match noop_count {
+            0 => self.send_sequentially(wallet, &transactions, &payment_counts, &unpaid[..row_count]).await?,
+            _ => {
+                let unconsumed = &transactions[first_index.min(noop_count)..];
+                self.send_transactions(wallet, unconsumed)
+                    .await?
+                    .split_off(noop_count.saturating_sub(first_index))
+            }
+        };
+        self.record_results(wallet, results, first_attempt).await?;
         let attempts = &self.journal.get_state().attempts[first_attempt..];
         let contention = if !attempts.iter().all(Attempt::may_have_applied) {
             Contention::Superseded
@@ -235,6 +243,51 @@ impl Rounds<'_> {
             Contention::None
         };
         Ok((contention, end_nonce))
+    }
+
+    /// Sends each of `transactions`, which pay the `unsent` rows, once the preceding nonce is consumed by a transaction
+    /// that paid none of the remaining rows. Returns the results of those that were sent.
+    async fn send_sequentially(
+        &mut self,
+        wallet: &Wallet,
+        transactions: &[SignedTransaction],
+        payment_counts: &[usize],
+        mut unsent: &[Transfer<'_>],
+    ) -> anyhow::Result<Vec<(Outcome, Option<Resolution>)>> {
+        let mut results = Vec::new();
+        for (transaction, payment_count) in transactions.iter().zip(payment_counts) {
+            results.extend(self.send_transactions(wallet, std::slice::from_ref(transaction)).await?);
+            unsent = &unsent[(*payment_count).max(1)..];
+            let may_continue = match &results[..] {
+                // Only an applied transaction reserves nonces.
+                [(outcome, _)] => outcome.get_applied().is_some(),
+                [.., (Outcome::Executed(_), _)] => true,
+                // A payer that consumes consecutive nonces would also consume the next one during a search.
+                [.., (Outcome::Executed(_), _), (Outcome::Superseded, _)] if !unsent.is_empty() => {
+                    self.verify_unpaid(transaction, unsent).await.is_ok()
+                }
+                _ => false,
+            };
+            if !may_continue {
+                break;
+            }
+        }
+        Ok(results)
+    }
+
+    /// Proves that no payment up to the one that consumed the nonce of `superseded` matches one of the `unsent` rows.
+    async fn verify_unpaid(
+        &self,
+        superseded: &SignedTransaction,
+        unsent: &[Transfer<'_>],
+    ) -> anyhow::Result<()> {
+        let (client, Envelope { wallet, nonce, .. }) = (self.sender.get_client(), superseded.envelope);
+        let slot =
+            client.get_verified_nonce_receipt(wallet, nonce, ReadOptions::CONFIRMED).await?.context.slot;
+        let has_match =
+            self.later_payments.has_match_in_round(unsent, self.journal.get_state(), slot).await?;
+        ensure!(!has_match, "a payment up to slot {slot} matches an unsent row");
+        Ok(())
     }
 
     /// Sends the first `noops` of a round, and checks the `unpaid` rows against all that precedes their reservation.
@@ -262,7 +315,7 @@ impl Rounds<'_> {
             {
                 break;
             }
-            let chain_nonce = wallet.refresh_nonce(mesa_api::ReadOptions::CONFIRMED).await?.value;
+            let chain_nonce = wallet.refresh_nonce(ReadOptions::CONFIRMED).await?.value;
             return Ok(Some(noops.len().max(chain_nonce.saturating_sub(noops[0].envelope.nonce) as usize)));
         }
         Ok(None)
@@ -288,7 +341,7 @@ impl Rounds<'_> {
         self.journal.append_record(Record::Signed(Entry::from_attempts(attempts)))
     }
 
-    /// Returns the outcome of each of `transactions`, and counts their fees. Each applied one has its proof.
+    /// Returns the outcome of each of `transactions`, and counts their fees. Each executed one has its proof.
     async fn send_transactions(
         &mut self,
         wallet: &Wallet,
@@ -297,8 +350,10 @@ impl Rounds<'_> {
         let mut tracker = wallet.track_transactions(transactions, false);
         tracker.wait_for_outcomes(Commitment::Confirmed).await?;
         let outcomes = Vec::from_iter(tracker.iter_outcomes().cloned());
-        if let Some(record) = outcomes.iter().rev().find_map(Outcome::get_applied) {
+        if outcomes.iter().any(|outcome| matches!(outcome, Outcome::Executed(_))) {
             tracker.prove_outcomes().await?;
+        }
+        if let Some(record) = outcomes.iter().rev().find_map(Outcome::get_applied) {
             self.sender.state.log_nonce(record);
         }
         for outcome in &outcomes {

@@ -230,11 +230,13 @@ fn honest_refusal_blocks_nothing_and_consumes_no_nonce() {
 fn payout_proves_every_paid_row() {
     let shell = Shell::start(1);
     let proxy = Proxy::start(&shell.cluster.list_rpc_addresses()[0], None);
-    // The first row is submitted alone, so the last event of a longer response belongs to the last row.
+    // Only the amount of the last row begins with 4.
     proxy.alter_values("submitAndWait", |results| {
         let event_lists = results.as_array_mut().unwrap().iter_mut();
         let events = event_lists.filter_map(|result| result.pointer_mut("/receipt/events")?.as_array_mut());
-        if let Some(event) = events.flatten().skip(3).last() {
+        let is_last_row =
+            |event: &&mut Value| event["amount"].as_str().is_some_and(|text| text.starts_with('4'));
+        if let Some(event) = events.flatten().last().filter(is_last_row) {
             event["balance"] = json!("500");
         }
     });

@@ -125,15 +125,20 @@ impl Journal {
     ) -> anyhow::Result<Vec<(TransactionId, Option<Resolution>)>> {
         let transactions = self.journal_state.list_unresolved();
         let Some(first) = transactions.first() else { return Ok(Vec::new()) };
-        let end_transactions = async |transactions: &[SignedTransaction]| match action {
-            Action::Resend => wallet.resolve_transactions(transactions, commitment).await,
-            Action::Cancel => wallet.cancel_transactions(transactions, commitment).await,
-        };
-        let (head, tail) =
-            transactions.split_at(if first.get_reserved_count() > 0 { 1 } else { transactions.len() });
-        let mut resolutions = end_transactions(head).await?;
-        if !tail.is_empty() && matches!(resolutions.first().into(), FinalOutcome::Applied { .. }) {
-            resolutions.extend(end_transactions(tail).await?);
+        let mut resolutions = Vec::new();
+        while let unresolved @ [_, ..] = &transactions[resolutions.len()..] {
+            let is_reservation = resolutions.is_empty() && first.get_reserved_count() > 0;
+            // The transaction that has superseded one row may have paid a later one.
+            let is_resend = action == Action::Resend
+                && resolutions.last().is_none_or(|last| matches!(last, Resolution::Executed(_)));
+            let next = if is_reservation || is_resend { &unresolved[..1] } else { unresolved };
+            resolutions.extend(match is_resend {
+                true => wallet.resolve_transactions(next, commitment).await?,
+                false => wallet.cancel_transactions(next, commitment).await?,
+            });
+            if is_reservation && !resolutions[0].is_applied() {
+                break;
+            }
         }
         let mut resolutions = resolutions.into_iter();
         let results: Vec<_> =

@@ -11,7 +11,7 @@ use mesa_types::{AccountId, Instruction, Leg, Reference, WalletId};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
-use super::write_list;
+use super::{interrupt_payout, write_list};
 use crate::proxy::{Faults, Proxy};
 use crate::shell::Shell;
 
@@ -60,12 +60,18 @@ fn supersede_submission(address: &str, request: &mut Value) -> Option<Value> {
     None
 }
 
-/// Starts a payout of `rows`, whose submissions lose their first nonce to `transactions`.
-fn start_payout(shell: &Shell, rows: &[&str], transactions: &[SignedTransaction]) -> (Child, Proxy) {
+/// Returns a proxy whose submissions lose their first nonce to `transactions`.
+fn start_other_payer(shell: &Shell, transactions: &[SignedTransaction]) -> Proxy {
     let address = shell.cluster.get_rpc_address(0);
     let proxy = Proxy::start(&address, None);
     UNSENT_TRANSACTIONS.lock().unwrap().insert(address, transactions.to_vec().into());
     proxy.set_faults(Faults { intercept_request: Some(supersede_submission), ..Faults::default() });
+    proxy
+}
+
+/// Starts a payout of `rows`, whose submissions lose their first nonce to `transactions`.
+fn start_payout(shell: &Shell, rows: &[&str], transactions: &[SignedTransaction]) -> (Child, Proxy) {
+    let proxy = start_other_payer(shell, transactions);
     write_list(shell, "pay.csv", rows);
     let mut command =
         shell.build_command(&format!("payout pay.csv --key alice --output json --rpc {}", proxy.address));
@@ -130,6 +136,40 @@ fn stopped_payout_reports_the_total_that_it_paid() {
     assert_eq!((summary, balance), (json!([1, ["1.00 EUR"], "0.01 USD"]), json!("1000021.00")));
 }
 
+/// Returns a command's proxy, through which a transfer to bob with `reference` supersedes the second of [`ROWS`].
+fn supersede_second_row(shell: &Shell, reference: &str) -> Proxy {
+    let (runtime, wallet) = open_wallet(shell);
+    wallet.observe_chain_nonce(1);
+    let instructions = [build_transfer(BOB_EUR, 300, reference)];
+    start_other_payer(shell, &runtime.block_on(wallet.sign_instructions(instructions)).unwrap())
+}
+
+#[test]
+fn transfer_that_supersedes_a_row_stops_the_later_row_that_it_pays() {
+    for is_resumed in [false, true] {
+        let shell = Shell::start(1);
+        write_list(&shell, "pay.csv", &ROWS);
+        if is_resumed {
+            interrupt_payout(&shell, "pay.csv --single-transfers", true);
+        }
+        let proxy = supersede_second_row(&shell, "c");
+        let command = format!("payout pay.csv --key alice --single-transfers --rpc {}", proxy.address);
+        shell.assert_failure(&command, "line 4: paid at");
+        assert_eq!(shell.run_json(&format!("{command} --skip-paid"))["paid"], 1);
+        assert_eq!(shell.read_balance("bob", "EUR"), "1000321.00");
+    }
+}
+
+#[test]
+fn unrelated_transfer_that_supersedes_a_row_costs_no_noop() {
+    let shell = Shell::start(1);
+    write_list(&shell, "pay.csv", &ROWS);
+    let proxy = supersede_second_row(&shell, "unrelated");
+    shell.run_text(&format!("payout pay.csv --key alice --single-transfers --rpc {}", proxy.address));
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000621.00");
+    assert_eq!(shell.run_json("wallet show alice")["nonce"], 4);
+}
+
 #[test]
 fn payment_directly_before_the_reservation_stops_a_payout() {
     let instructions = [Instruction::Noop, Instruction::Noop, build_transfer(BOB_EUR, 300, "c")];
@@ -138,15 +178,26 @@ fn payment_directly_before_the_reservation_stops_a_payout() {
     assert_eq!((summary, balance), (json!([0, [], "0.01 USD"]), json!("1000300.00")));
 }
 
-#[test]
-fn payment_of_a_row_during_its_round_is_reported() {
+/// Runs a payout beside a busy payer, which pays the last row between the round's search and its payments.
+fn pay_row_during_noops() -> (Value, String, Value) {
     // Nonce 3 makes the reservation, so nonce 4 follows the search.
     let shell = Shell::start(1);
     let (runtime, wallet) = open_wallet(&shell);
     let instructions = [vec![Instruction::Noop; 4], vec![build_transfer(BOB_EUR, 300, "c")]].concat();
     let mut transactions = runtime.block_on(wallet.sign_instructions(instructions)).unwrap();
     transactions.remove(3);
-    let (summary, error, balance) = wait_for_payout(&shell, start_payout(&shell, &ROWS, &transactions));
+    wait_for_payout(&shell, start_payout(&shell, &ROWS, &transactions))
+}
+
+#[test]
+#[should_panic(expected = "the row is paid twice")]
+fn known_issue_payout_repeats_a_transfer_of_a_busy_payer() {
+    assert!(pay_row_during_noops().2 != "1000621.00", "the row is paid twice");
+}
+
+#[test]
+fn payment_of_a_row_during_its_round_is_reported() {
+    let (summary, error, balance) = pay_row_during_noops();
     assert_eq!((&summary[0], balance), (&json!(3), json!("1000621.00")));
     assert!(
         error.contains("1 rows that this run paid may be paid twice") && error.contains("line 4: paid at"),
