@@ -496,17 +496,15 @@ impl<'a> Payout<'a> {
             totals,
             progress: start_progress_bar("Paying", transfers.len()),
         };
-        let result = rounds.pay_transfers(transfers, checkpoint.nonce).await;
-        result.and(state.remove_repeated_by_rows(wallet.get_id(), journal.get_state()))?;
-        if let Some(slot) = find_last_paid_slot(journal.get_state()) {
+        let mut result = rounds.pay_transfers(transfers, checkpoint.nonce).await;
+        if let Some(slot) = find_last_paid_slot(journal.get_state()).filter(|_| result.is_ok()) {
             state.write_last_slot(wallet.get_id(), slot);
             let options = ReadOptions::from(self.sender.commitment).with_min_slot(slot);
-            wallet
-                .get_client()
-                .read(&GetSlot {}, options)
-                .await
-                .context("the payments are confirmed, but not yet finalized")?;
+            let response = wallet.get_client().read(&GetSlot {}, options).await;
+            result = response.map(drop).context("the payments are confirmed, but not yet finalized");
         }
-        Ok(())
+        // The result file of a stopped run reports its paid rows too.
+        state.remove_repeated(wallet.get_client(), wallet.get_id(), journal.get_state(), None).await;
+        result
     }
 }

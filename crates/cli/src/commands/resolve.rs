@@ -1,11 +1,12 @@
 //! `mesa resolve`: drives interrupted transactions to a proven end.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use anyhow::{Context, ensure};
-use mesa_api::{ReadOptions, Receipt, Response};
+use mesa_api::{Commitment, ReadOptions, Receipt, Response};
 use mesa_client::Resolution;
-use mesa_types::{ChainId, Code, Slot, TransactionId};
+use mesa_types::{ChainId, Slot, TransactionId};
 
 use crate::output::OutputFormat;
 use crate::payout::duplicates::select_action;
@@ -67,26 +68,28 @@ impl Report {
 
     /// Makes the report of a command's superseded transaction that of its applied repetition. If the transaction itself
     /// has executed, removes the journals that it repeats.
-    fn merge_repetition(&mut self, journal: &Journal, directory: &StateDirectory) -> anyhow::Result<()> {
-        let journal_state = journal.get_state();
-        let ([attempt], None, Some(slot), Some(receipt)) =
-            (&journal_state.attempts[..], &journal_state.payout_id, self.slot, &self.receipt)
+    async fn merge_repetition(
+        &mut self,
+        sender: &Sender,
+        journal: &Journal,
+        directory: &StateDirectory,
+    ) -> anyhow::Result<()> {
+        let (client, journal_state) = (sender.get_client(), journal.get_state());
+        let (Some(_), Some(slot), Some(receipt)) =
+            (journal_state.get_command_attempt(), self.slot, &self.receipt)
         else {
             return Ok(());
         };
+        let (client, commitment) = match self.earlier_chain_id {
+            Some(chain_id) => (client.connect_ancestor(chain_id).await?, Commitment::Finalized),
+            None => (client.clone(), sender.commitment),
+        };
         if receipt.id == self.id {
-            directory.remove_repeated(&attempt.transaction, Some(slot));
-        } else if receipt.code == Code::Applied {
-            if directory.is_repeated_by(&attempt.transaction, receipt.id, slot)? {
-                self.status = get_receipt_status(receipt);
-            } else {
-                // A repetition removes this journal before its own.
-                anyhow::ensure!(
-                    journal.get_path().try_exists()?,
-                    "another command has repeated transaction {} and reports its outcome; do not pay again",
-                    self.id
-                );
-            }
+            directory.remove_repeated(&client, sender.wallet.get_id(), journal_state, Some(slot)).await;
+        } else if let Some(status) =
+            journal_state.find_repetition_status(&client, receipt, slot, commitment).await?
+        {
+            self.status = status;
         }
         Ok(())
     }
@@ -106,7 +109,7 @@ impl Report {
             true => id.to_string(),
             false => format!("{id} was repeated as transaction {}, which", receipt.id),
         };
-        if let Some(failures) = describe_failed_payments(receipt).filter(|_| *status != "superseded") {
+        if let Some(failures) = describe_failed_payments(receipt).filter(|_| *status == "partial") {
             return format!("Transaction {id} executed in slot {slot}, but {failures}");
         }
         match *status {
@@ -167,6 +170,17 @@ async fn resolve_earlier_journal(sender: &Sender, journal: &Journal) -> anyhow::
     Ok(reports.collect())
 }
 
+/// Returns those of `journals` that have the unresolved transaction `id`, repeat it or are repeated by it.
+fn select_journals(journals: Vec<Journal>, id: TransactionId) -> Vec<Journal> {
+    let has_id = |journal: &Journal| journal.get_state().list_unresolved().iter().any(|found| found.id == id);
+    let (mut selected, mut others): (Vec<_>, Vec<_>) = journals.into_iter().partition(has_id);
+    others.retain(|other| {
+        selected.iter().any(|journal| journal.get_state().is_same_payment(other.get_state()))
+    });
+    selected.extend(others);
+    selected
+}
+
 pub fn run_command(
     Arguments { id, cancel, signer, network }: Arguments,
     output: OutputFormat,
@@ -175,22 +189,26 @@ pub fn run_command(
         let sender = signer.open_sender(&network).await?;
         let (Sender { wallet, state, commitment, .. }, mut reports) = (&sender, Vec::<Report>::new());
         let action = if cancel { Action::Cancel } else { Action::Resend };
-        let (mut locks, mut resolved_journals) = (Vec::new(), Vec::new());
+        let (mut locks, mut resolved_journals) = (Vec::new(), Vec::<Journal>::new());
         for directory in state.predecessors.iter().chain([state]) {
             if let Some(id) = id {
                 directory.reopen_unproven(wallet.get_id(), id)?;
             }
-            let (lock, journals) = directory.open_interrupted(wallet.get_id())?;
+            let (lock, mut journals) = directory.open_interrupted(wallet.get_id())?;
             locks.push(lock);
-            if id.is_none() {
-                directory.check_idle(wallet.get_id(), &journals)?;
+            directory.check_idle(wallet.get_id(), &journals, id)?;
+            if let Some(id) = id {
+                journals = select_journals(journals, id);
             }
+            // A repetition comes first, because the `noop` of an expired transaction would cancel it.
+            journals.sort_by_cached_key(|journal| {
+                let state = journal.get_state();
+                (
+                    state.list_unresolved().first().map(|first| first.envelope.nonce),
+                    Reverse(state.repeated_ids.len()),
+                )
+            });
             for mut journal in journals {
-                if id.is_some_and(|id| {
-                    journal.get_state().list_unresolved().iter().all(|found| found.id != id)
-                }) {
-                    continue;
-                }
                 let path = journal.get_path().display().to_string();
                 eprintln!("Resolving {path}");
                 let first_index = reports.len();
@@ -211,7 +229,17 @@ pub fn run_command(
                     })?);
                 }
                 if let [report] = &mut reports[first_index..] {
-                    report.merge_repetition(&journal, directory)?;
+                    report.merge_repetition(&sender, &journal, directory).await.with_context(|| {
+                        format!("a repetition of {path} may have applied, so do not pay again")
+                    })?;
+                    report.id = id.unwrap_or(report.id);
+                }
+                // A second report would permit a second payment.
+                if resolved_journals
+                    .iter()
+                    .any(|other| other.get_state().is_same_payment(journal.get_state()))
+                {
+                    reports.truncate(first_index);
                 }
                 resolved_journals.push(journal);
             }

@@ -100,8 +100,10 @@ impl ExecutionReport {
         is_draft: bool,
     ) -> anyhow::Result<Self> {
         let (id, wallet) = (transaction.id, transaction.envelope.wallet);
-        let (journal, is_retry) = state.record_transaction(&transaction).context("nothing was sent")?;
-        state.remove_repeated(&transaction, None);
+        let repeated_ids = state.list_repeated_ids(client, &transaction).await.context("nothing was sent")?;
+        let (journal, is_retry) =
+            state.record_transaction(&transaction, repeated_ids).context("nothing was sent")?;
+        state.remove_repeated(client, wallet, journal.get_state(), None).await;
         eprintln!("Submitting transaction {id}");
         let report =
             Self::wait_for_outcome(client, &transaction, commitment, is_retry, is_draft, journal).await;
@@ -109,7 +111,7 @@ impl ExecutionReport {
             format!("the transaction is unresolved; do not pay again, and run `mesa resolve {id}`")
         })?;
         if let Some(record) = &report.record {
-            state.remove_repeated(&transaction, Some(record.slot));
+            state.remove_repeated(client, wallet, report.journal.get_state(), Some(record.slot)).await;
             state.write_last_slot(wallet, record.slot);
             state.log_nonce(record);
         }

@@ -1,9 +1,7 @@
 //! An interrupted payment reaches a definite end, and equal payments stay distinct.
 
 use std::io::{BufRead, BufReader};
-use std::path::PathBuf;
 use std::process::Stdio;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde_json::{Value, json};
@@ -123,45 +121,63 @@ fn cancelled_transfer_is_not_resolved_after_a_payout_of_the_equal_row() {
 #[test]
 fn expired_transfer_is_not_resolved_after_a_payout_of_the_equal_row() {
     let shell = Shell::start(1);
-    let draft =
-        shell.run_json(&format!("{TRANSFER} --reference INV-1 --draft first.json --draft-expires-in 0s"));
-    interrupt_command(&shell, "draft submit first.json");
-    while shell.run_json("balance bob")["accounts"][0]["slot"].as_u64() <= draft["expiry_slot"].as_u64() {}
+    interrupt_expired(&shell, &format!("{TRANSFER} --reference INV-1"));
     shell.write_file("rows.csv", "wallet,amount,asset,reference\n2,5,EUR,INV-1\n");
     shell.run_text("payout rows.csv --key alice");
     assert_eq!(shell.run_json("resolve --key alice"), json!([]));
     assert_eq!(shell.read_balance("bob", "EUR"), "1000005.00");
 }
 
-#[test]
-fn resolve_permits_no_payment_if_a_repetition_ends_during_its_proof() {
-    static JOURNAL_PATH: OnceLock<PathBuf> = OnceLock::new();
-    let shell = Shell::start(1);
-    let draft = shell.run_json(&format!("{TRANSFER} --draft first.json --draft-expires-in 0s"));
-    let id = interrupt_command(&shell, "draft submit first.json");
+/// Interrupts the submission of `transfer`, and returns its transaction id once it has expired.
+fn interrupt_expired(shell: &Shell, transfer: &str) -> String {
+    let draft = shell.run_json(&format!("{transfer} --draft first.json --draft-expires-in 0s"));
+    let id = interrupt_command(shell, "draft submit first.json");
     while shell.run_json("balance bob")["accounts"][0]["slot"].as_u64() <= draft["expiry_slot"].as_u64() {}
-    shell.run_text(&format!("{TRANSFER} --state-dir other"));
-    let chain_id = shell.cluster.get_directory().read_genesis().unwrap().compute_chain_id();
-    let entries = std::fs::read_dir(shell.directory.path().join(format!("state/{chain_id}"))).unwrap();
-    let mut paths = entries.map(|entry| entry.unwrap().path());
-    JOURNAL_PATH.set(paths.find(|path| path.extension() == Some("pending".as_ref())).unwrap()).unwrap();
-    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
-    // A repetition with the same state directory would remove this journal, and then its own.
-    proxy.alter_values("getReceiptProof", |_| _ = std::fs::remove_file(JOURNAL_PATH.get().unwrap()));
-    shell.assert_failure(
-        &format!("resolve {id} --key alice --rpc {}", proxy.address),
-        "has repeated transaction",
-    );
+    id
+}
+
+#[test]
+fn expired_transfer_resolves_as_its_repetition_on_another_machine() {
+    for (option, expected) in [("", "applied"), ("--reference other", "superseded")] {
+        let shell = Shell::start(1);
+        interrupt_expired(&shell, TRANSFER);
+        let id = shell.run_json(&format!("{TRANSFER} {option} --state-dir other"))["id"].take();
+        let report = shell.run_json("resolve --key alice")[0].take();
+        assert_eq!([&report["status"], &report["receipt"]["id"]], [&json!(expected), &id]);
+    }
+}
+
+#[test]
+fn expired_transfer_and_its_interrupted_repetition_permit_one_payment() {
+    for selected_index in [None, Some(0), Some(1)] {
+        let shell = Shell::start(1);
+        let ids = [interrupt_expired(&shell, TRANSFER), interrupt_command(&shell, TRANSFER)];
+        let selected_id = selected_index.map_or("", |index: usize| &ids[index]);
+        let reports = shell.run_json(&format!("resolve {selected_id} --key alice --cancel"));
+        assert_eq!(reports.as_array().unwrap().len(), 1, "{reports}");
+        assert_eq!(
+            [&reports[0]["id"], &reports[0]["status"]],
+            [&*ids[selected_index.unwrap_or(1)], "superseded"]
+        );
+        assert_eq!(shell.run_json("resolve --key alice"), json!([]));
+    }
+}
+
+#[test]
+fn superseded_transfer_is_not_resolved_after_a_payout_of_the_equal_row() {
+    let shell = Shell::start(1);
+    interrupt_command(&shell, &format!("{TRANSFER} --reference INV-1"));
+    shell.run_text("wallet skip-nonce --key alice --state-dir other");
+    shell.write_file("rows.csv", "wallet,amount,asset,reference\n2,5,EUR,INV-1\n");
+    shell.run_text("payout rows.csv --key alice");
+    assert_eq!(shell.run_json("resolve --key alice"), json!([]));
 }
 
 #[test]
 fn expired_transfer_resolves_as_its_interrupted_repetition() {
     for resolves_repetition_first in [false, true] {
         let shell = Shell::start(1);
-        let draft = shell.run_json(&format!("{TRANSFER} --draft first.json --draft-expires-in 0s"));
-        let first_id = interrupt_command(&shell, "draft submit first.json");
-        while shell.run_json("balance bob")["accounts"][0]["slot"].as_u64() <= draft["expiry_slot"].as_u64() {
-        }
+        let first_id = interrupt_expired(&shell, TRANSFER);
         shell.run_text(&format!("{TRANSFER} --draft second.json"));
         let second_id = interrupt_command(&shell, "draft submit second.json");
         shell.run_text("draft submit second.json --state-dir other");

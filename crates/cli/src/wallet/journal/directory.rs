@@ -99,11 +99,16 @@ impl StateDirectory {
     }
 
     /// Makes a command's one `transaction` durable. Also returns whether an earlier command may have sent it.
-    pub fn record_transaction(&self, transaction: &SignedTransaction) -> anyhow::Result<(Journal, bool)> {
+    pub fn record_transaction(
+        &self,
+        transaction: &SignedTransaction,
+        repeated_ids: Vec<TransactionId>,
+    ) -> anyhow::Result<(Journal, bool)> {
         let name = format!("{}.{}.{PENDING_EXTENSION}", transaction.envelope.wallet, transaction.id);
         let mut journal = Journal::load(self.path.join(&name), self.lock_file(&name)?, self.chain_id)?;
         let is_retry = !journal.journal_state.attempts.is_empty();
         if !is_retry {
+            journal.journal_state.repeated_ids = repeated_ids;
             let attempt = Attempt {
                 transaction: transaction.clone(),
                 payment_index: None,
@@ -156,15 +161,15 @@ impl StateDirectory {
         prefix: &str,
         extension: &str,
     ) -> anyhow::Result<Vec<(PathBuf, JournalState)>> {
-        let read_journal = |path: PathBuf| {
-            let read_journal_state = || {
-                JournalState::parse(&allow_missing(std::fs::read(&path))?.unwrap_or_default(), &self.chain_id)
-            };
-            let journal_state =
-                read_journal_state().with_context(|| format!("cannot read {}", path.display()))?;
-            Ok((path, journal_state))
-        };
-        self.list_files(prefix, extension)?.into_iter().map(read_journal).collect()
+        let paths = self.list_files(prefix, extension)?.into_iter();
+        paths.map(|path| self.read_journal(&path).map(|journal_state| (path, journal_state))).collect()
+    }
+
+    /// Reads the journal at `path` without taking a lock. A missing one is empty.
+    pub(super) fn read_journal(&self, path: &Path) -> anyhow::Result<JournalState> {
+        let read_journal_state =
+            || JournalState::parse(&allow_missing(std::fs::read(path))?.unwrap_or_default(), &self.chain_id);
+        read_journal_state().with_context(|| format!("cannot read {}", path.display()))
     }
 
     /// Lists the unresolved transactions of the matching journals with their paths, without taking a lock.
@@ -181,11 +186,19 @@ impl StateDirectory {
         Ok(transactions)
     }
 
-    /// Fails if `wallet` has a pending journal besides `interrupted`, because its command is then running.
-    pub fn check_idle(&self, wallet: WalletId, interrupted: &[Journal]) -> anyhow::Result<()> {
+    /// Fails if `wallet` has a pending journal besides `interrupted`, because its command is then running. With
+    /// `repeated_id`, only a repetition of that transaction counts.
+    pub fn check_idle(
+        &self,
+        wallet: WalletId,
+        interrupted: &[Journal],
+        repeated_id: Option<TransactionId>,
+    ) -> anyhow::Result<()> {
         for (path, journal_state) in self.read_journals(&format!("{wallet}."), PENDING_EXTENSION)? {
             ensure!(
-                journal_state.attempts.is_empty() || interrupted.iter().any(|journal| journal.path == path),
+                journal_state.attempts.is_empty()
+                    || repeated_id.is_some_and(|id| !journal_state.repeated_ids.contains(&id))
+                    || interrupted.iter().any(|journal| journal.path == path),
                 "{} is still running; do not pay again, and wait for it, or end it and repeat this command",
                 journal_state.describe_command()
             );

@@ -59,6 +59,8 @@ impl Attempt {
 #[derive(Default)]
 pub struct JournalState {
     pub payout_id: Option<String>,
+    /// The interrupted transactions whose instruction and nonce the command's transaction repeats.
+    pub repeated_ids: Vec<TransactionId>,
     pub decisions: Decisions,
     /// Those that a later run or a completion has replaced, oldest first. A recovery can lose the rows that they confirm.
     replaced_decisions: Vec<Decisions>,
@@ -96,8 +98,8 @@ impl JournalState {
 
     fn apply_record(&mut self, record: Record, chain_id: &ChainId) -> anyhow::Result<()> {
         match record {
-            Record::Header { version: COMMAND_VERSION | PAYOUT_VERSION, payout_id } => {
-                self.payout_id = payout_id
+            Record::Header { version: COMMAND_VERSION | PAYOUT_VERSION, payout_id, repeated_ids } => {
+                (self.payout_id, self.repeated_ids) = (payout_id, repeated_ids)
             }
             Record::Header { version, .. } => {
                 bail!("version is {version}, expected {COMMAND_VERSION} or {PAYOUT_VERSION}")
@@ -208,6 +210,11 @@ impl JournalState {
         }
     }
 
+    /// Returns the one transaction of a command that is no payout.
+    pub fn get_command_attempt(&self) -> Option<&Attempt> {
+        self.attempts.first().filter(|_| self.payout_id.is_none())
+    }
+
     /// Whether version 1 began the payout, and no later run has passed its checks.
     pub fn is_import(&self) -> bool {
         !self.has_passed_checks && !self.attempts.is_empty()
@@ -278,8 +285,11 @@ impl Journal {
     /// Makes `record` durable, wholly or not at all. Its transactions may be sent once this returns.
     pub fn append_record(&mut self, record: Record) -> anyhow::Result<()> {
         let version = if self.journal_state.payout_id.is_some() { PAYOUT_VERSION } else { COMMAND_VERSION };
-        let header = (self.journal_state.byte_count == 0)
-            .then(|| Record::Header { version, payout_id: self.journal_state.payout_id.clone() });
+        let header = (self.journal_state.byte_count == 0).then(|| Record::Header {
+            version,
+            payout_id: self.journal_state.payout_id.clone(),
+            repeated_ids: self.journal_state.repeated_ids.clone(),
+        });
         let mut bytes = Vec::new();
         for record in header.iter().chain([&record]) {
             serde_json::to_writer(&mut bytes, record)?;

@@ -15,6 +15,9 @@ pub enum Record {
     Header {
         version: u32,
         payout_id: Option<String>,
+        /// The interrupted transactions whose instruction and nonce the command's transaction repeats.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        repeated_ids: Vec<TransactionId>,
     },
     /// Only in version 2. Its `skip_paid` and `since_ms` are ignored, because they would cover later rows.
     Options {

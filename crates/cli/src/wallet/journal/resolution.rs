@@ -1,13 +1,17 @@
 //! Drives journaled transactions to a proven end, and keeps new ones from repeating or overtaking them.
 
+use std::path::PathBuf;
+
 use anyhow::{Context, ensure};
-use mesa_api::methods::GetWallet;
-use mesa_api::{Commitment, ReadOptions};
+use mesa_api::methods::{GetSlot, GetTransaction, GetWallet};
+use mesa_api::{Commitment, ReadOptions, Receipt};
 use mesa_client::{Client, Resolution, SignedTransaction, Wallet};
 use mesa_types::{Code, Envelope, Instruction, Slot, Transaction, TransactionBody, TransactionId, WalletId};
 
 use super::{Attempt, FinalOutcome, Journal, JournalState, PENDING_EXTENSION, Record, StateDirectory};
+use crate::wallet::execution_report::{check_against_proof, get_receipt_status};
 use crate::wallet::format::format_name;
+use crate::wallet::terms::extract_transfer;
 
 /// What to do with a transaction that can still apply.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -63,19 +67,9 @@ pub(super) fn clear_generated_fields(mut instruction: Instruction) -> Instructio
     instruction
 }
 
-/// Whether the two transactions have the same instruction, apart from its generated fields.
-fn have_equal_instructions(first: &SignedTransaction, second: &SignedTransaction) -> bool {
-    let decode_instruction = |transaction: &SignedTransaction| {
-        Some(clear_generated_fields(Transaction::decode(&transaction.bytes).ok()?.body.instruction))
-    };
-    decode_instruction(first).is_some_and(|instruction| Some(instruction) == decode_instruction(second))
-}
-
-/// Whether `later`, which executed in `slot`, repeated the expired transaction `earlier` with its nonce.
-fn is_repetition(earlier: &SignedTransaction, later: &SignedTransaction, slot: Slot) -> bool {
-    earlier.envelope.nonce == later.envelope.nonce
-        && earlier.envelope.expiry_slot <= slot
-        && have_equal_instructions(earlier, later)
+/// Returns the instruction of `transaction` without its generated fields.
+fn decode_terms(transaction: &SignedTransaction) -> anyhow::Result<Instruction> {
+    Ok(clear_generated_fields(Transaction::decode(&transaction.bytes)?.body.instruction))
 }
 
 impl JournalState {
@@ -84,6 +78,52 @@ impl JournalState {
         let equal =
             self.list_instructions(|_, earlier| clear_generated_fields(earlier.clone()) == *instruction)?;
         Ok(equal.into_iter().map(|(attempt, _)| attempt).collect())
+    }
+
+    /// Whether this journal and `other` are those of a command and its repetition, of which at most one applies.
+    pub fn is_same_payment(&self, other: &Self) -> bool {
+        [(self, other), (other, self)].iter().any(|(later, earlier)| {
+            earlier
+                .get_command_attempt()
+                .is_some_and(|attempt| later.repeated_ids.contains(&attempt.transaction.id))
+        })
+    }
+
+    /// Returns the status of this command's payment if the proven `superseding` transaction has applied it. Concurrent
+    /// equal commands are distinct payments, so one of the two must have followed the other's expiry.
+    pub async fn find_repetition_status(
+        &self,
+        client: &Client,
+        superseding: &Receipt,
+        slot: Slot,
+        commitment: Commitment,
+    ) -> anyhow::Result<Option<&'static str>> {
+        let (id, attempt) = (superseding.id, self.get_command_attempt());
+        let Some(Attempt { transaction, .. }) = attempt.filter(|_| superseding.code == Code::Applied) else {
+            return Ok(None);
+        };
+        if self.repeated_ids.contains(&id) {
+            return Ok(Some(get_receipt_status(superseding)));
+        } else if slot < transaction.envelope.expiry_slot {
+            return Ok(None);
+        }
+        let record =
+            client.read(&GetTransaction { id }, ReadOptions::from(commitment).with_min_slot(slot)).await?;
+        let record = record.value.with_context(|| format!("the validator shows no transaction {id}"))?;
+        check_against_proof(client, &record).await?;
+        // An instruction of a later version equals none of this one.
+        let Ok(Transaction { body, .. }) = Transaction::decode(&record.transaction.0) else {
+            return Ok(None);
+        };
+        let (instruction, terms) = (clear_generated_fields(body.instruction), decode_terms(transaction)?);
+        for index in 0..instruction.get_payments().len() {
+            if extract_transfer(&instruction, index).as_ref() == Some(&terms)
+                && superseding.get_payment_code(index)? == Code::Applied
+            {
+                return Ok(Some("applied"));
+            }
+        }
+        Ok((instruction == terms).then(|| get_receipt_status(superseding)))
     }
 
     /// Tells the user what an interrupted command has left undone besides its transactions.
@@ -221,61 +261,77 @@ impl StateDirectory {
         Ok(())
     }
 
-    /// Removes the journals of the interrupted commands that the journaled `transaction` repeats, because resolving them
-    /// would permit one more payment. Each is proven not to have applied: by its recorded ending, or because
-    /// `transaction` consumed its nonce in the proven `execution_slot`.
-    pub fn remove_repeated(&self, transaction: &SignedTransaction, execution_slot: Option<Slot>) {
-        let journals = self.read_journals(&format!("{}.", transaction.envelope.wallet), PENDING_EXTENSION);
-        for (path, journal_state) in journals.unwrap_or_default() {
-            let ([attempt], None) = (&journal_state.attempts[..], &journal_state.payout_id) else { continue };
-            let earlier = &attempt.transaction;
-            let is_repeated = match attempt.may_have_applied() {
-                true => execution_slot.is_some_and(|slot| is_repetition(earlier, transaction, slot)),
-                // An earlier draft that is submitted again is no repetition.
-                false => {
-                    earlier.envelope.nonce <= transaction.envelope.nonce
-                        && have_equal_instructions(earlier, transaction)
-                }
-            };
-            if is_repeated && earlier.id != transaction.id {
-                mesa_files::remove_durably(&path).ok();
-            }
-        }
+    /// Lists the pending journals of the commands of `wallet`, each with its attempt. An unreadable journal fails the
+    /// check that precedes a command, and is omitted here.
+    fn list_pending_commands(&self, wallet: WalletId) -> Vec<(PathBuf, Attempt)> {
+        let paths = self.list_files(&format!("{wallet}."), PENDING_EXTENSION).unwrap_or_default();
+        let read_attempt = |path: PathBuf| {
+            let attempt = self.read_journal(&path).ok()?.get_command_attempt()?.clone();
+            Some((path, attempt))
+        };
+        paths.into_iter().filter_map(read_attempt).collect()
     }
 
-    /// Like [`Self::remove_repeated`] for the rows of `payout`. An applied row also excludes any other transaction with
-    /// its nonce.
-    pub fn remove_repeated_by_rows(&self, wallet: WalletId, payout: &JournalState) -> anyhow::Result<()> {
-        for (path, journal_state) in self.read_journals(&format!("{wallet}."), PENDING_EXTENSION)? {
-            let ([attempt], None) = (&journal_state.attempts[..], &journal_state.payout_id) else { continue };
-            let body = Transaction::decode(&attempt.transaction.bytes)?.body;
-            let has_consumed_nonce = |row: &Attempt| {
-                matches!(row.ending, Some(FinalOutcome::Applied { .. }))
-                    && row.earlier_chain_id.is_none()
-                    && row.transaction.envelope.nonce == body.envelope.nonce
-                    && row.transaction.id != attempt.transaction.id
-            };
-            let is_repetition = |row: &&Attempt| {
-                row.may_have_applied() && row.transaction.envelope.nonce >= body.envelope.nonce
-            };
-            let rows = payout.list_equal_attempts(&clear_generated_fields(body.instruction))?;
-            if (!attempt.may_have_applied() || payout.attempts.iter().any(has_consumed_nonce))
-                && rows.iter().any(is_repetition)
-            {
-                mesa_files::remove_durably(&path).ok();
-            }
-        }
-        Ok(())
-    }
-
-    /// Whether the journaled transaction `later_id`, which executed in `slot`, repeated the expired `transaction`.
-    pub fn is_repeated_by(
+    /// Lists the expired transactions of other commands that have the nonce and the instruction of `transaction`.
+    pub async fn list_repeated_ids(
         &self,
+        client: &Client,
         transaction: &SignedTransaction,
-        later_id: TransactionId,
-        slot: Slot,
-    ) -> anyhow::Result<bool> {
-        Ok(self.find_transaction(later_id)?.is_some_and(|later| is_repetition(transaction, &later, slot)))
+    ) -> anyhow::Result<Vec<TransactionId>> {
+        let (Envelope { wallet, nonce, .. }, mut ids) = (transaction.envelope, Vec::new());
+        for (_, Attempt { transaction: earlier, .. }) in self.list_pending_commands(wallet) {
+            if earlier.envelope.nonce == nonce
+                && earlier.id != transaction.id
+                && decode_terms(&earlier).ok() == decode_terms(transaction).ok()
+                && earlier.envelope.expiry_slot
+                    <= client.read(&GetSlot {}, ReadOptions::CONFIRMED).await?.value
+            {
+                ids.push(earlier.id);
+            }
+        }
+        Ok(ids)
+    }
+
+    /// Removes the journal of each command that is proven not to have applied and whose payment `repetition` has,
+    /// because resolving it would permit one more payment. A command's transaction executed in the proven
+    /// `execution_slot`, whereas a payout has recorded its slots.
+    pub async fn remove_repeated(
+        &self,
+        client: &Client,
+        wallet: WalletId,
+        repetition: &JournalState,
+        execution_slot: Option<Slot>,
+    ) {
+        for (path, earlier) in self.list_pending_commands(wallet) {
+            let (id, Envelope { nonce, expiry_slot, .. }) =
+                (earlier.transaction.id, earlier.transaction.envelope);
+            let attempts =
+                decode_terms(&earlier.transaction).and_then(|terms| repetition.list_equal_attempts(&terms));
+            let is_later = |later: &&Attempt| {
+                // An earlier draft that is submitted again is no repetition.
+                later.may_have_applied()
+                    && later.transaction.id != id
+                    && later.transaction.envelope.nonce >= nonce
+            };
+            let Some(later) = attempts.unwrap_or_default().into_iter().rfind(is_later) else { continue };
+            let slot = match later.ending {
+                Some(FinalOutcome::Applied { slot }) if later.earlier_chain_id.is_none() => Some(slot),
+                _ => execution_slot,
+            };
+            let is_repeated = match slot {
+                _ if !earlier.may_have_applied() => true,
+                // Concurrent equal commands are distinct payments.
+                Some(slot) if later.transaction.envelope.nonce == nonce => expiry_slot <= slot,
+                Some(_) => {
+                    later.transaction.envelope.get_sequence() == earlier.transaction.envelope.get_sequence()
+                        && self.prove_unapplied(client, &earlier.transaction).await.is_ok()
+                }
+                None => false,
+            };
+            if is_repeated {
+                mesa_files::remove_durably(&path).ok();
+            }
+        }
     }
 
     /// Refuses `body` if a command that is running, or is just ending, has its instruction with another nonce. With one

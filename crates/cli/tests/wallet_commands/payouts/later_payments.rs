@@ -6,7 +6,7 @@ use std::sync::Mutex;
 
 use serde_json::Value;
 
-use super::{interrupt_payout, write_list};
+use super::{get_state_path, interrupt_payout, write_list};
 use crate::proxy::{Faults, Proxy};
 use crate::shell::Shell;
 
@@ -95,6 +95,20 @@ fn resumed_row_is_not_sent_after_its_id_was_paid_with_the_amount_of_another_row(
     shell.run_text(command);
     shell.assert_failure(PAY, "which has its payment_id and other terms");
     assert_eq!(shell.read_balance("bob", "EUR"), "1000021.00");
+}
+
+#[test]
+fn unreadable_journal_of_another_command_fails_no_payout_that_has_paid() {
+    let shell = Shell::start(1);
+    write_list(&shell, "pay.csv", &["2,1,EUR,a"]);
+    let address = shell.cluster.get_rpc_address(0);
+    let (proxy, mut command) = (Proxy::start(&address, None), Command::new("cp"));
+    command
+        .arg(shell.directory.path().join("pay.csv"))
+        .arg(get_state_path(&shell, "state").join("1.other.pending"));
+    COMMANDS.lock().unwrap().insert(address, command);
+    proxy.set_faults(Faults { intercept_request: Some(run_before_submission), ..Faults::default() });
+    assert_eq!(shell.run_json(&format!("{PAY} --trust-node --rpc {}", proxy.address))["paid"], 1);
 }
 
 #[test]
