@@ -21,12 +21,12 @@ use crate::payout::own_transactions::NonceBounds;
 use crate::payout::payment_ids::check_identifiers;
 use crate::payout::results::{
     REFUSAL_DETAIL, Summary, Totals, UnpaidRows, count_rows, find_last_paid_slot, format_summary,
-    has_unresolved_row, is_refusal, start_progress_bar, write_results,
+    has_unresolved_row, is_refusal, start_progress_bar, write_early_refusal, write_results,
 };
 use crate::payout::rounds::{Rounds, build_instruction};
 use crate::payout::sheet::{Payment, Row, report_line_errors};
 use crate::wallet::account_history::parse_time;
-use crate::wallet::journal::{Cutoff, Entry, Journal, JournalState, Record, RowKey};
+use crate::wallet::journal::{Cutoff, Entry, Journal, JournalState, Record, RowKey, StateDirectory};
 use crate::wallet::network::NetworkArguments;
 use crate::wallet::run_future;
 use crate::wallet::sender::{KeyArguments, Sender};
@@ -87,16 +87,15 @@ struct Payout<'a> {
 
 pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     run_future(async {
-        let text = arguments
-            .encoding
-            .read_text(&arguments.file)
-            .with_context(|| format!("cannot read {}", arguments.file.display()))?;
-        let payout =
-            Payout::new(arguments.signer.open_sender(&arguments.network).await?, &text, &arguments).await?;
         // A link shares the identity and the result file of its target.
-        let path =
-            if arguments.file.is_symlink() { arguments.file.canonicalize()? } else { arguments.file.clone() };
+        let target = arguments.file.canonicalize().ok().filter(|_| arguments.file.is_symlink());
+        let path = target.unwrap_or_else(|| arguments.file.clone());
         let result_path = path.with_extension("result.csv");
+        let payout = Payout::new(&arguments).await.inspect_err(|_| {
+            if let Err(error) = replace_earlier_results(&arguments, &result_path) {
+                eprintln!("warning: {} may be that of an earlier payout: {error:#}", result_path.display());
+            }
+        })?;
         let mut journal = payout.open_journal(&path, &result_path).await?;
         let (pay_again, mut summary) = (arguments.pay_again.as_deref(), Summary::default());
         let choices = Choices::new(&payout.rows, journal.get_state(), pay_again, arguments.skip_paid)
@@ -146,9 +145,28 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
     })
 }
 
+/// Replaces another payout's result file after a failure that precedes the opening of the journal, and may precede the
+/// connection. Without `--id`, the path identifies the payout, so the result file is its own.
+fn replace_earlier_results(arguments: &Arguments, result_path: &Path) -> anyhow::Result<()> {
+    let Some(id) = arguments.id.as_deref().filter(|_| !arguments.dry_run && result_path.exists()) else {
+        return Ok(());
+    };
+    let (root, payer) = (arguments.network.get_state_root()?, arguments.signer.read_wallet_id()?);
+    let is_replaceable = is_refusal(result_path)? || !has_unresolved_row(result_path)?;
+    if is_replaceable && !StateDirectory::has_payout(&root, payer, id)? {
+        write_early_refusal(result_path)?;
+    }
+    Ok(())
+}
+
 impl<'a> Payout<'a> {
-    async fn new(sender: Sender, text: &str, arguments: &'a Arguments) -> anyhow::Result<Self> {
-        let rows = arguments.file_arguments.parse_rows(text, &sender.catalog, sender.wallet.get_id())?;
+    async fn new(arguments: &'a Arguments) -> anyhow::Result<Self> {
+        let text = arguments
+            .encoding
+            .read_text(&arguments.file)
+            .with_context(|| format!("cannot read {}", arguments.file.display()))?;
+        let sender = arguments.signer.open_sender(&arguments.network).await?;
+        let rows = arguments.file_arguments.parse_rows(&text, &sender.catalog, sender.wallet.get_id())?;
         // Release ff3b092f matches neither a batch's references nor one with an id, so it would pay a copy of the file
         // again. It cannot connect to a network with a later genesis version.
         let are_payers_upgraded =
@@ -393,7 +411,7 @@ impl<'a> Payout<'a> {
             check_node_count(search.client).await?;
             earlier
                 .check_trust(self.arguments.trust_old_archive || search.client.get_options().trusts_node)?;
-            let (first_nonce, end_nonce) = (first_nonce.max(earlier.next_nonce), checkpoint.nonce);
+            let (first_nonce, end_nonce) = (first_nonce.max(earlier.get_next_nonce()), checkpoint.nonce);
             ensure!(
                 first_nonce <= end_nonce,
                 "the first nonce of the search is {first_nonce}, expected at most the wallet's next nonce {end_nonce}"

@@ -16,7 +16,7 @@ use mesa_types::{Instruction, Transaction};
 use super::earlier_payments::{EarlierPayment, NodeCache, PaymentRecord, Search, Transfer};
 use super::matching::MatchIndex;
 use super::payment_ids::split_payment_id;
-use super::sheet::MAX_REPORTED_ERRORS;
+use super::sheet::{MAX_REPORTED_ERRORS, Payment};
 use crate::wallet::format::{escape_for_terminal, format_time};
 use crate::wallet::journal::{Action, Attempt, Cutoff, Decisions, FinalOutcome, JournalState, RowKey};
 use crate::wallet::sender::Sender;
@@ -42,7 +42,8 @@ fn match_references(
 /// Returns the latest payment that each of `transfers` matches. `payments` are oldest first.
 ///
 /// An edit may change references beyond recognition. So recent payments match with any reference, if most of a list
-/// of several rows then matches. A live or captured hold without a record matches with any reference.
+/// of several rows then matches. A live or captured hold without a record matches with any reference, and a row
+/// with a `payment_id` also with any amount.
 fn match_payments<'a>(
     transfers: &[Transfer<'_>],
     payments: &'a [EarlierPayment],
@@ -63,12 +64,12 @@ fn match_payments<'a>(
     }));
     let is_copy = list_matches.iter().flatten().count() > (transfers.len() / 2).max(1);
     let matches = if is_copy { list_matches } else { matches };
+    let build_key = |payment: &Payment| (payment.wallet, payment.asset, (!has_ids).then_some(payment.amount));
     let pruned_holds: HashMap<_, _> = (payments.iter().filter(|earlier| earlier.has_unknown_reference))
-        .map(|hold| ((hold.payment.wallet, hold.payment.asset, hold.payment.amount), hold))
+        .map(|hold| (build_key(&hold.payment), hold))
         .collect();
     let select_payment = |(transfer, index): (&Transfer<'_>, Option<usize>)| {
-        let row = &transfer.row.payment;
-        let pruned_hold = pruned_holds.get(&(row.wallet, row.asset, row.amount)).copied();
+        let pruned_hold = pruned_holds.get(&build_key(&transfer.row.payment)).copied();
         pruned_hold
             .into_iter()
             .chain(index.map(|index| &payments[index]))
@@ -100,10 +101,10 @@ pub fn describe_conflicts(
             } else {
                 ", which has its payment_id"
             };
-            return Some(describe_payment(earlier, false) + note);
+            return Some(describe_payment(earlier, row, false) + note);
         }
         let earlier = found.filter(|earlier| !cutoff.is_some_and(|cutoff| earlier.is_before(cutoff)))?;
-        Some(describe_payment(earlier, cutoff.is_some()))
+        Some(describe_payment(earlier, row, cutoff.is_some()))
     };
     match_payments(transfers, payments).into_iter().enumerate().map(describe_conflict).collect()
 }
@@ -365,8 +366,7 @@ impl<'a> Choices<'a> {
                 repeated_rows
                     .extend([row, other_row].into_iter().filter(|row| unsent_rows.contains(row)).cloned());
             }
-            // A row beside its own placeholder would need a copy of the list, whose other ids repeat.
-            row_index.insert_payment(&row.payment, false, index);
+            row_index.insert_row(&row.payment, index);
         }
         conflicts.sort();
         ensure!(
@@ -383,14 +383,15 @@ impl<'a> Choices<'a> {
     }
 }
 
-fn describe_payment(earlier: &EarlierPayment, is_row_confirmed: bool) -> String {
+fn describe_payment(earlier: &EarlierPayment, row: &RowKey, is_row_confirmed: bool) -> String {
     let Some(record) = earlier.record.as_ref().filter(|_| !earlier.has_unknown_reference) else {
         let subject = match earlier.is_live_hold {
             true => format!("live hold {}", earlier.nonce.unwrap_or_default()),
             false => format!("a hold that was captured at height {}", earlier.height),
         };
+        let terms = if row.payment_id.is_some() { "recipient" } else { "recipient and amount" };
         return format!(
-            "{subject} has its recipient and amount, and a reference that is pruned, or precedes a restore or --trusted-set"
+            "{subject} has its {terms}, and a reference that is pruned, or precedes a restore or --trusted-set"
         );
     };
     format!(
@@ -453,7 +454,6 @@ mod tests {
     use mesa_types::{AccountId, AssetId, Leg, WalletId};
 
     use super::*;
-    use crate::payout::sheet::Payment;
 
     #[test]
     fn confirmed_payment_of_an_earlier_chain_hides_no_inherited_hold() {

@@ -22,8 +22,6 @@ pub struct EarlierChains {
     /// Oldest first.
     payments: Vec<EarlierPayment>,
     holds: HoldHistory,
-    /// The payer's lower nonces were consumed on those chains.
-    pub next_nonce: u64,
     /// Whether an archive was searched. No validator confirms that it omitted nothing.
     pub has_used_archive: bool,
 }
@@ -52,7 +50,7 @@ impl EarlierChains {
             };
             // The chain's end has expired every reservation.
             let bounds = NonceBounds {
-                first_nonce: first_nonce.max(result.next_nonce),
+                first_nonce: first_nonce.max(result.holds.next_nonce),
                 end_nonce: wallet.nonce,
                 slot: Slot(u64::MAX),
                 is_exact: false,
@@ -75,16 +73,22 @@ impl EarlierChains {
                     Some((get_generation(client), std::mem::take(&mut earlier.height)));
                 if !earlier.is_live_hold {
                     result.payments.push(earlier);
-                } else if split_payment_id(&earlier.payment.reference)
-                    .is_some_and(|(_, id)| row_ids.contains(id))
+                } else if earlier.has_unknown_reference && !row_ids.is_empty()
+                    || split_payment_id(&earlier.payment.reference)
+                        .is_some_and(|(_, id)| row_ids.contains(id))
                 {
                     // The next chain has inherited it, and shows whether it is released.
                     result.holds.id_holds.extend(earlier.nonce.map(|hold_id| (hold_id, earlier)));
                 }
             }
-            (result.next_nonce, result.has_used_archive) = (wallet.nonce, true);
+            (result.holds.next_nonce, result.has_used_archive) = (wallet.nonce, true);
         }
         Ok(result)
+    }
+
+    /// Returns the nonce below which the payer's nonces were consumed on those chains.
+    pub fn get_next_nonce(&self) -> u64 {
+        self.holds.next_nonce
     }
 
     /// Returns `search`, of the current chain, with what the earlier chains show of its holds.

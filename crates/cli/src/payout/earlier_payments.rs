@@ -143,8 +143,18 @@ impl EarlierPayment {
 pub struct HoldHistory {
     /// The sum of each one's captures.
     pub captured_amounts: HashMap<u64, u64>,
-    /// The live holds of earlier chains that have a row's `payment_id`.
+    /// The live holds of earlier chains that have, or may have, a row's `payment_id`.
     pub id_holds: HashMap<u64, EarlierPayment>,
+    /// The payer's lower nonces, which are also its hold ids, were consumed on the searched earlier chains.
+    pub next_nonce: u64,
+}
+
+/// The rows that have a `payment_id`.
+#[derive(Default)]
+struct IdRows<'a> {
+    by_id: HashMap<&'a str, &'a Payment>,
+    /// One row for each recipient's account.
+    by_recipient: HashMap<AccountId, &'a Payment>,
 }
 
 fn get_captured_hold_id(posting: &Posting<'_>) -> Option<u64> {
@@ -322,21 +332,27 @@ impl<'a> Search<'a> {
         Ok(record)
     }
 
-    /// Returns those of `hold_ids` whose reference has the id of one of `id_rows`, each with that row.
+    /// Returns the ids of those `holds`, each with its recipient, whose reference has the id of one of `id_rows`, each
+    /// with that row. A hold without a record may have the id of any row of its recipient.
     async fn find_id_holds<'r>(
         &self,
-        hold_ids: impl Iterator<Item = u64>,
-        id_rows: &HashMap<&str, &'r Payment>,
+        holds: impl Iterator<Item = (u64, Option<AccountId>)>,
+        id_rows: &IdRows<'r>,
     ) -> anyhow::Result<HashMap<u64, &'r Payment>> {
-        if id_rows.is_empty() {
+        if id_rows.by_id.is_empty() {
             return Ok(HashMap::new());
         }
-        let find_row = async |hold_id| {
-            let record = self.read_hold_record(hold_id, false).await?;
-            let row = record.and_then(|record| id_rows.get(split_payment_id(&record.reference)?.1).copied());
-            anyhow::Ok(row.map(|row| (hold_id, row)))
+        let first_hold_id = self.earlier_holds.map_or(0, |holds| holds.next_nonce);
+        let find_row = async |(hold_id, recipient): (u64, Option<AccountId>)| {
+            let row = match self.read_hold_record(hold_id, false).await? {
+                Some(record) => split_payment_id(&record.reference).and_then(|(_, id)| id_rows.by_id.get(id)),
+                None => recipient
+                    .filter(|_| hold_id >= first_hold_id)
+                    .and_then(|to| id_rows.by_recipient.get(&to)),
+            };
+            anyhow::Ok(row.map(|row| (hold_id, *row)))
         };
-        let lookups = futures_util::stream::iter(BTreeSet::from_iter(hold_ids)).map(find_row);
+        let lookups = futures_util::stream::iter(BTreeSet::from_iter(holds)).map(find_row);
         let rows: Vec<_> = lookups.buffer_unordered(CONCURRENT_HOLD_LOOKUPS).try_collect().await?;
         Ok(rows.into_iter().flatten().collect())
     }
@@ -348,10 +364,11 @@ impl<'a> Search<'a> {
         holds: &[HoldInfo],
         captured_amounts: &HashMap<u64, u64>,
         rows: &HashMap<(AccountId, u64), &Payment>,
-        id_rows: &HashMap<&str, &Payment>,
+        id_rows: &IdRows<'_>,
         needs_proof: bool,
     ) -> anyhow::Result<Vec<EarlierPayment>> {
-        let id_holds = self.find_id_holds(holds.iter().map(|hold| hold.hold_id), id_rows).await?;
+        let id_holds =
+            self.find_id_holds(holds.iter().map(|hold| (hold.hold_id, Some(hold.to))), id_rows).await?;
         let mut payments = Vec::new();
         for hold in holds {
             let total = captured_amounts.get(&hold.hold_id).map(|amount| amount.saturating_add(hold.amount));
@@ -507,13 +524,15 @@ impl<'a> Search<'a> {
                 .extend(attempt.row.iter().map(|row| &row.payment));
         }
         let mut payments = Vec::new();
-        let id_rows = self
-            .transfers
-            .iter()
-            .filter_map(|Transfer { row, .. }| Some((row.payment_id.as_deref()?, &row.payment)));
-        let id_rows = HashMap::<_, _>::from_iter(id_rows);
+        let mut id_rows = IdRows::default();
+        for Transfer { row, leg, .. } in self.transfers {
+            if let Some(id) = &row.payment_id {
+                id_rows.by_id.insert(id, &row.payment);
+                id_rows.by_recipient.insert(leg.to, &row.payment);
+            }
+        }
         let mut accounts = BTreeSet::from_iter(self.transfers.iter().map(|transfer| transfer.leg.from));
-        if !id_rows.is_empty() {
+        if !id_rows.by_id.is_empty() {
             // An id may have been paid in another asset.
             let wallet = client.read(&GetWallet { wallet: payer }, self.options).await?.value;
             accounts.extend(wallet.accounts.iter().map(|account| account.id));
@@ -540,8 +559,10 @@ impl<'a> Search<'a> {
                     verify_records(client, &records).await?;
                     records.into_iter().try_for_each(&mut visit_record)?;
                 }
-                let id_holds =
-                    self.find_id_holds(postings.iter().filter_map(get_captured_hold_id), &id_rows).await?;
+                let captured_holds = postings
+                    .iter()
+                    .filter_map(|posting| Some((get_captured_hold_id(posting)?, posting.other_account)));
+                let id_holds = self.find_id_holds(captured_holds, &id_rows).await?;
                 for posting in postings {
                     let hold_id = get_captured_hold_id(&posting);
                     let Posting { record, kind, reference, payment_index, other_account, amount, .. } =
@@ -571,6 +592,7 @@ impl<'a> Search<'a> {
                     let find_id_row = || match hold_id {
                         Some(hold_id) => id_holds.get(&hold_id),
                         None => id_rows
+                            .by_id
                             .get(split_payment_id(&reference)?.1)
                             .filter(|_| matches!(kind, "transfer" | "settle")),
                     };

@@ -8,14 +8,16 @@ fn replace_reference(payment: &Payment, text: &str) -> Payment {
     Payment { reference: text.into(), ..*payment }
 }
 
-fn has_digit(id: &str) -> bool {
-    id.contains(char::is_numeric)
+/// Whether `id` has a digit, and is no number up to 0, such as the `0` or `-1` that a failed lookup returns.
+fn has_serial_number(id: &str) -> bool {
+    let is_zero = id.chars().all(|character| character == '0' || character.is_ascii_punctuation());
+    id.contains(char::is_numeric) && !is_zero && !id.parse().is_ok_and(|number: f64| number < 0.0)
 }
 
-/// Whether `word`, an id without a digit, may be what a failed lookup has left of `id`, as `NULL` is. Random ids of one
+/// Whether `word`, an id without a serial number, may be what a failed lookup has left of `id`, as `NULL` is. Random ids of one
 /// length lack digits by chance.
 fn may_be_placeholder(word: &str, id: &str) -> bool {
-    word.len() != id.len() || !id.contains(char::is_alphabetic)
+    word.len() != id.len() || !word.contains(char::is_alphabetic) || !id.contains(char::is_alphabetic)
 }
 
 /// Maps payments to the caller's indexes.
@@ -28,10 +30,17 @@ pub struct MatchIndex<'a> {
     has_ids: bool,
     references: PaymentIndex,
     ids: PaymentIndex,
-    /// The recent payments whose id has no digit, and those whose id has one, by the rest of their references. The
-    /// values are indexes of `recent_ids`.
-    recent_references: [PaymentIndex; 2],
-    recent_ids: Vec<(&'a str, usize)>,
+    /// The payments whose id has no serial number, and those whose id has one, by the rest of their references. The
+    /// values are indexes of `paid_ids`.
+    paid_references: [PaymentIndex; 2],
+    paid_ids: Vec<PaidId<'a>>,
+}
+
+struct PaidId<'a> {
+    id: &'a str,
+    is_recent: bool,
+    /// The caller's index.
+    index: usize,
 }
 
 impl<'a> MatchIndex<'a> {
@@ -39,14 +48,20 @@ impl<'a> MatchIndex<'a> {
         Self { has_ids, ..Self::default() }
     }
 
+    /// Inserts a payment of the ledger. Those of one recipient must be inserted oldest first.
     pub fn insert_payment(&mut self, payment: &'a Payment, is_recent: bool, index: usize) {
+        if let Some((reference, id)) = split_payment_id(&payment.reference).filter(|_| self.has_ids) {
+            self.paid_references[usize::from(has_serial_number(id))]
+                .insert_payment(&replace_reference(payment, reference), self.paid_ids.len());
+            self.paid_ids.push(PaidId { id, is_recent, index });
+        }
+        self.insert_row(payment, index);
+    }
+
+    /// Inserts a row of the file. A row beside its own placeholder would need a copy of the list, whose other ids repeat.
+    pub fn insert_row(&mut self, payment: &Payment, index: usize) {
         let (target, texts) = match split_payment_id(&payment.reference) {
-            Some((reference, id)) if self.has_ids => {
-                if is_recent {
-                    self.recent_references[usize::from(has_digit(id))]
-                        .insert_payment(&replace_reference(payment, reference), self.recent_ids.len());
-                    self.recent_ids.push((id, index));
-                }
+            Some((_, id)) if self.has_ids => {
                 // A file without ids may have had a reference of this form.
                 (&mut self.ids, vec![id, &payment.reference])
             }
@@ -65,13 +80,15 @@ impl<'a> MatchIndex<'a> {
             |(index, text): (&PaymentIndex, &str)| index.find_match(&replace_reference(row, text));
         let lookups = [(&self.references, reference), (&self.references, id), (&self.ids, id)];
         let lookups = lookups.into_iter().chain(split_payment_id(reference).map(|_| (&self.ids, reference)));
-        let placeholder = find_text((&self.recent_references[usize::from(!has_digit(id))], reference))
-            .map(|index| self.recent_ids[index])
-            .filter(|(other_id, _)| match has_digit(id) {
-                true => may_be_placeholder(other_id, id),
-                false => may_be_placeholder(id, other_id),
-            });
-        lookups.filter_map(find_text).chain(placeholder.map(|(_, index)| index)).max()
+        let has_number = has_serial_number(id);
+        let [same_kind, other_kind] = [has_number, !has_number]
+            .map(|kind| find_text((&self.paid_references[usize::from(kind)], reference)));
+        // Once an id of the row's kind has followed, an old payment is an earlier one of a recurring series.
+        let placeholder = other_kind.map(|index| &self.paid_ids[index]).filter(|paid| {
+            let (word, number) = if has_number { (paid.id, id) } else { (id, paid.id) };
+            (paid.is_recent || other_kind > same_kind) && may_be_placeholder(word, number)
+        });
+        lookups.filter_map(find_text).chain(placeholder.map(|paid| paid.index)).max()
     }
 }
 
@@ -81,6 +98,22 @@ mod tests {
 
     use super::*;
 
+    fn build_payment(reference: &str) -> Payment {
+        Payment { wallet: WalletId(2), asset: AssetId(1), amount: 5, reference: reference.into() }
+    }
+
+    #[test]
+    fn old_placeholder_stops_a_recurring_payment_only_once() {
+        let [placeholder, confirmed, next] =
+            ["rent id=NULL", "rent id=PAY-7", "rent id=PAY-8"].map(build_payment);
+        for (is_recent, expected) in [(false, None), (true, Some(0))] {
+            let mut index = MatchIndex::new(true);
+            index.insert_payment(&placeholder, is_recent, 0);
+            index.insert_payment(&confirmed, is_recent, 1);
+            assert_eq!(index.find_match(&next), expected);
+        }
+    }
+
     #[test]
     fn different_ids_match_only_if_one_may_have_become_the_other() {
         for (first, second, is_recent, expected) in [
@@ -89,18 +122,19 @@ mod tests {
             ("a id=1134567890123456789", "a id=1134567890123456800", false, true),
             ("a id=NULL", "a id=PAY-7", true, true),
             ("id=NULL", "id=1001", true, true),
-            ("a id=NULL", "a id=PAY-7", false, false),
+            ("a id=NULL", "a id=PAY-7", false, true),
+            ("a id=0", "a id=PAY-2", true, true),
+            ("a id=0.0", "a id=A-2", true, true),
+            ("a id=-1", "a id=1002", false, true),
+            ("a id=00000000-0000", "a id=5f0c19aa-77b1", true, true),
+            ("a id=PAY-0", "a id=PAY-10", true, false),
+            ("a id=10", "a id=11", true, false),
             ("a id=NULL", "b id=PAY-7", true, false),
             ("a id=PAY-7", "a id=PAY-10", true, false),
             ("a id=june-bob", "a id=august-bob", true, false),
             ("a id=xKfPqWzr", "a id=b7TmQ2aL", true, false),
         ] {
-            let [first, second] = [first, second].map(|reference| Payment {
-                wallet: WalletId(2),
-                asset: AssetId(1),
-                amount: 5,
-                reference: reference.into(),
-            });
+            let [first, second] = [first, second].map(build_payment);
             for (paid, row) in [(&first, &second), (&second, &first)] {
                 let mut index = MatchIndex::new(true);
                 index.insert_payment(paid, is_recent, 7);

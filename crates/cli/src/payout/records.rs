@@ -22,6 +22,13 @@ impl RawRecord<'_> {
         self.cells.get(index).is_some_and(|cell| cell.contains('\n') && cell.contains(self.delimiter))
     }
 
+    /// Whether a cell has the delimiter and no text, as two adjacent cells with a ditto mark produce.
+    pub fn has_quoted_delimiter(&self) -> bool {
+        let is_blank =
+            |character: char| character == self.delimiter || character == '"' || character.is_whitespace();
+        self.cells.iter().any(|cell| cell.contains(self.delimiter) && cell.chars().all(is_blank))
+    }
+
     /// Returns how many of the record's lines precede the cell at `index`.
     pub fn count_lines_before(&self, index: usize) -> usize {
         self.cells.iter().take(index).map(|cell| cell.matches('\n').count()).sum()

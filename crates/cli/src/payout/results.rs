@@ -55,10 +55,10 @@ impl Summary {
     }
 }
 
-#[derive(serde::Serialize)]
+#[derive(Default, serde::Serialize)]
 struct ResultRow<'a> {
-    line: u64,
-    wallet: WalletId,
+    line: Option<u64>,
+    wallet: Option<WalletId>,
     amount: String,
     asset: String,
     reference: String,
@@ -66,7 +66,7 @@ struct ResultRow<'a> {
     detail: &'a str,
     slot: Option<Slot>,
     transaction_id: Option<TransactionId>,
-    address: mesa_api::WalletAddress,
+    address: Option<mesa_api::WalletAddress>,
     /// Every row of a file has one, or none has.
     #[serde(skip_serializing_if = "Option::is_none")]
     payment_id: Option<String>,
@@ -172,40 +172,60 @@ pub fn write_results(
     path: &Path,
     unpaid_rows: &UnpaidRows,
 ) -> anyhow::Result<()> {
+    write_result_file(path, |writer| {
+        for &(line, ref row) in rows {
+            let (attempt, asset) = (attempts.get(row), catalog.get_asset(row.payment.asset)?);
+            let doubt = unpaid_rows.find_doubt(line).map(|doubt| escape_for_spreadsheet(&doubt));
+            let (status, detail, slot) = match attempt {
+                Some(Attempt { ending: Some(FinalOutcome::Applied { slot }), .. }) => {
+                    ("paid", "", Some(*slot))
+                }
+                _ if doubt.is_some() => ("unresolved", doubt.as_deref().unwrap_or_default(), None),
+                Some(Attempt { ending: Some(FinalOutcome::Unapplied { cause }), .. }) => {
+                    ("unpaid", cause.as_str(), None)
+                }
+                Some(_) => ("unresolved", "", None),
+                None => ("unpaid", UNSENT_DETAIL, None),
+            };
+            let (amount, reference) = (
+                format_amount(row.payment.amount, asset.decimals),
+                escape_for_spreadsheet(&row.payment.reference),
+            );
+            let (wallet, transaction_id) =
+                (row.payment.wallet, attempt.map(|attempt| attempt.transaction.id));
+            writer.serialize(ResultRow {
+                line: Some(line),
+                wallet: Some(wallet),
+                amount,
+                asset: catalog.format_symbol(asset),
+                reference,
+                status,
+                detail,
+                slot,
+                transaction_id,
+                address: Some(catalog.get_address(wallet)),
+                payment_id: row.payment_id.as_deref().map(escape_for_spreadsheet),
+            })?;
+        }
+        Ok(())
+    })
+}
+
+/// Writes the result file of a payout that failed before it had its rows. Its one row keeps a check that all rows are
+/// paid from passing.
+pub fn write_early_refusal(path: &Path) -> anyhow::Result<()> {
+    let row = ResultRow { status: "unresolved", detail: REFUSAL_DETAIL, ..ResultRow::default() };
+    write_result_file(path, |writer| Ok(writer.serialize(row)?))
+}
+
+fn write_result_file(
+    path: &Path,
+    write_rows: impl FnOnce(&mut csv::Writer<&mut dyn Write>) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
     let mut file = PendingFile::create(path)?;
     file.get_writer().write_all(BYTE_ORDER_MARK)?;
-    let mut writer = csv::Writer::from_writer(file.get_writer());
-    for &(line, ref row) in rows {
-        let (attempt, asset) = (attempts.get(row), catalog.get_asset(row.payment.asset)?);
-        let doubt = unpaid_rows.find_doubt(line).map(|doubt| escape_for_spreadsheet(&doubt));
-        let (status, detail, slot) = match attempt {
-            Some(Attempt { ending: Some(FinalOutcome::Applied { slot }), .. }) => ("paid", "", Some(*slot)),
-            _ if doubt.is_some() => ("unresolved", doubt.as_deref().unwrap_or_default(), None),
-            Some(Attempt { ending: Some(FinalOutcome::Unapplied { cause }), .. }) => {
-                ("unpaid", cause.as_str(), None)
-            }
-            Some(_) => ("unresolved", "", None),
-            None => ("unpaid", UNSENT_DETAIL, None),
-        };
-        let (amount, reference) = (
-            format_amount(row.payment.amount, asset.decimals),
-            escape_for_spreadsheet(&row.payment.reference),
-        );
-        let (wallet, transaction_id) = (row.payment.wallet, attempt.map(|attempt| attempt.transaction.id));
-        writer.serialize(ResultRow {
-            line,
-            wallet,
-            amount,
-            asset: catalog.format_symbol(asset),
-            reference,
-            status,
-            detail,
-            slot,
-            transaction_id,
-            address: catalog.get_address(wallet),
-            payment_id: row.payment_id.as_deref().map(escape_for_spreadsheet),
-        })?;
-    }
+    let mut writer = csv::Writer::<&mut dyn Write>::from_writer(file.get_writer());
+    write_rows(&mut writer)?;
     writer.flush()?;
     drop(writer);
     file.commit_file()

@@ -193,6 +193,7 @@ impl Sheet {
         check_hidden_rows(&raw_record, columns, options)?;
         let may_span_rows =
             raw_record.may_span_rows(columns.wallet) || raw_record.may_span_rows(columns.amount);
+        let may_have_dittos = raw_record.has_quoted_delimiter();
         let (line, ref record) = raw_record.into_trimmed();
         // A report repeats the header on each page.
         if *record == columns.titles {
@@ -213,6 +214,10 @@ impl Sheet {
                 !resembles_payment(&Vec::from_iter(record), columns, options),
                 "a payment is above the header on line {}; move the header above every row",
                 columns.line
+            );
+            ensure!(
+                line < columns.line || !may_have_dittos,
+                "the quotation marks may be ditto marks; write out the row's values, or remove the line"
             );
             check_text_line(record, columns, options)?;
             let text = Vec::from_iter(record.iter().filter(|cell| !cell.is_empty())).join(" ");

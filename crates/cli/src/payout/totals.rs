@@ -16,6 +16,9 @@ const AMBIGUOUS_LABELS: &str = "sum count trailer somme suma soma";
 
 /// A single sum of at least this many times the greatest common divisor of its terms is no coincidence.
 const MIN_SUBTOTAL_MULTIPLE: u128 = 20;
+/// A sum of any adjacent rows is no coincidence if their mean is at least this many times their greatest common divisor
+/// for each row of the file. That bounds the share of files that are refused by chance, whatever their length.
+const MIN_MEAN_MULTIPLE_PER_ROW: u128 = 100;
 
 fn split_words(cell: &str) -> Vec<String> {
     let words = cell.split(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty());
@@ -142,6 +145,11 @@ fn compute_gcd(first: u128, second: u128) -> u128 {
     if second == 0 { first } else { compute_gcd(second, first % second) }
 }
 
+/// Returns the greatest common divisor of the amounts of `rows`.
+fn compute_divisor(rows: &[&RowShape]) -> u128 {
+    rows.iter().fold(0, |divisor, row| compute_gcd(divisor, row.amount))
+}
+
 /// Whether `amount` has at most two significant digits, or three that end in 5, as 3,300 and 1,250 have.
 fn is_round_amount(amount: u128) -> bool {
     match amount % 10 {
@@ -166,7 +174,7 @@ fn find_sum_lines(rows: &[&RowShape]) -> Vec<u64> {
     }
     if let [_] = lines[..] {
         let (sum, terms) = rows[..group_start].split_last().expect("the group ends with its sum");
-        let divisor = terms.iter().fold(0, |divisor, row| compute_gcd(divisor, row.amount));
+        let divisor = compute_divisor(terms);
         if sum.amount < MIN_SUBTOTAL_MULTIPLE * divisor && is_round_amount(divisor) {
             lines.clear();
         }
@@ -175,6 +183,23 @@ fn find_sum_lines(rows: &[&RowShape]) -> Vec<u64> {
         && ends_with_sum(rows, others.iter().map(|row| row.amount).sum())
     {
         lines.push(last.line);
+    }
+    lines
+}
+
+/// Lists the lines of `rows`, which have one asset, with an improbable sum of the rows that directly precede them.
+fn find_inner_sum_lines(rows: &[&RowShape]) -> Vec<u64> {
+    let (mut lines, mut start_indexes, mut sum) = (Vec::new(), HashMap::new(), 0u128);
+    for (index, row) in rows.iter().enumerate() {
+        if let Some(&start) = sum.checked_sub(row.amount).and_then(|start_sum| start_indexes.get(&start_sum))
+            && ends_with_sum(&rows[start..=index], row.amount)
+        {
+            let (terms, min_multiple) = (&rows[start..index], MIN_MEAN_MULTIPLE_PER_ROW * rows.len() as u128);
+            let is_improbable = row.amount / terms.len() as u128 >= min_multiple * compute_divisor(terms);
+            lines.extend(is_improbable.then_some(row.line));
+        }
+        start_indexes.insert(sum, index);
+        sum += row.amount;
     }
     lines
 }
@@ -212,9 +237,11 @@ pub fn find_total_rows(rows: &[RowShape], confirmed_lines: &[u64]) -> Vec<(u64, 
     let mut asset_rows = HashMap::<_, Vec<_>>::new();
     rows.iter().for_each(|row| asset_rows.entry(row.asset).or_default().push(row));
     for mut rows in asset_rows.into_values() {
-        lines.extend(find_sum_lines(&rows));
-        rows.reverse();
-        lines.extend(find_sum_lines(&rows));
+        // A total may also precede its rows.
+        for _ in 0..2 {
+            lines.extend(find_sum_lines(&rows).into_iter().chain(find_inner_sum_lines(&rows)));
+            rows.reverse();
+        }
     }
     let describe_line = |line: &u64| match lines.contains(line) {
         true => format!("the row may be a total; remove it or, if it is a payment, pass --not-total={line}"),
@@ -227,6 +254,9 @@ pub fn find_total_rows(rows: &[RowShape], confirmed_lines: &[u64]) -> Vec<(u64, 
 
 #[cfg(test)]
 mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
     use super::*;
 
     /// Returns the refused lines of `name,wallet,amount` rows with addresses, which begin on line 2.
@@ -279,6 +309,8 @@ mod tests {
             ("A,7,11;B,8,21;Razem,9,32;C,6,7", &[4]),
             ("A,7,123456;B,8,123456;Razem,9,246912;C,6,700", &[4]),
             ("A,7,1999;B,8,3998;Razem,9,5997;C,6,700", &[4]),
+            ("C,6,555;A,7,1137;B,8,2114;Razem,9,3251;D,5,700", &[5]),
+            ("C,6,555;Razem,9,3251;A,7,1137;B,8,2114;D,5,700", &[3]),
             ("C,6,7;Razem,9,32;A,7,11;B,8,21", &[3]),
             ("A,7,10;B,8,20;C,6,30;D,5,1;Yhteensä,9,61", &[6]),
             ("A,7,10;B,8,20;Toplam,9,30;C,6,1;D,5,3;Toplam,9,4;E,4,2", &[4, 7]),
@@ -310,10 +342,32 @@ mod tests {
             "A,7,330000;B,8,330000;C,9,660000;D,6,700",
             "A,7,125000;B,8,125000;C,9,250000;D,6,700",
             "Invoice 1,7,10;Invoice 2,8,20;Invoice 3,9,30",
+            "D,6,700;A,7,120000;B,8,130000;C,9,250000;E,5,900",
             "A,7,1;B 1,8,5;B 2,8,6",
             "Total,7,10;Total,8,10;Total,9,20",
         ] {
             assert_eq!(find_refused_lines(rows, &[]), [0; 0], "{rows}");
+        }
+    }
+
+    #[test]
+    fn few_files_have_an_inner_sum_by_chance() {
+        let mut generator = StdRng::seed_from_u64(1);
+        for (row_count, max_amount) in [(10, 3_000), (50, 15_000), (50, 500_000), (300, 90_000), (300, 500)] {
+            let is_refused = |_: &usize| {
+                let rows = (0..row_count).map(|index| {
+                    format!(
+                        "{},{},{}",
+                        ["A", "B"][index % 2],
+                        index + 1000,
+                        generator.random_range(1..=max_amount)
+                    )
+                });
+                !find_refused_lines(&Vec::from_iter(rows).join(";"), &[]).is_empty()
+            };
+            let refused_count = (0..500).filter(is_refused).count();
+            eprintln!("RATE {row_count} {max_amount} {refused_count}");
+            assert!(refused_count <= 5, "{refused_count} of 500 files with {row_count} rows are refused");
         }
     }
 

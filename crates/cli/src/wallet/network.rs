@@ -113,12 +113,16 @@ impl NetworkArguments {
     }
 
     pub fn open_state_directory(&self, client: &Client) -> anyhow::Result<StateDirectory> {
-        let directory =
-            self.state_directory.clone().or_else(|| Some(std::env::home_dir()?.join(".local/state/mesa")));
-        let directory = directory.context("the user has no home directory; set --state-dir")?;
-        let (root, chain_id) = (std::path::absolute(directory)?, client.get_genesis().chain_id);
+        let (root, chain_id) = (self.get_state_root()?, client.get_genesis().chain_id);
         let predecessors = list_predecessors(&root, &client.get_genesis().genesis)?;
         StateDirectory::open(&root, chain_id, &predecessors)
+    }
+
+    /// Returns the absolute path of `--state-dir`.
+    pub fn get_state_root(&self) -> anyhow::Result<PathBuf> {
+        let directory =
+            self.state_directory.clone().or_else(|| Some(std::env::home_dir()?.join(".local/state/mesa")));
+        Ok(std::path::absolute(directory.context("the user has no home directory; set --state-dir")?)?)
     }
 
     pub async fn connect_client(&self) -> anyhow::Result<Client> {

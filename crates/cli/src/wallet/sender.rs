@@ -70,6 +70,10 @@ impl SignerArguments {
 }
 
 impl KeyArguments {
+    pub fn read_wallet_id(&self) -> anyhow::Result<WalletId> {
+        Ok(read_wallet_key(&self.key)?.0)
+    }
+
     pub async fn open_sender(&self, network: &NetworkArguments) -> anyhow::Result<Sender> {
         let open_signer = |key: WalletKey| key.into_signer(network.signer_command.as_deref());
         let (id, key) = read_wallet_key(&self.key)?;

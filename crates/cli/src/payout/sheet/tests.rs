@@ -56,6 +56,21 @@ fn neutral_titles_blank_rows_and_names_are_skipped() {
 }
 
 #[test]
+fn row_of_ditto_marks_is_refused() {
+    for delimiter in [",", ";", "\t", "|"] {
+        let parse_rows = |row: &str| {
+            let text = format!("wallet,amount,ref\n2,110.00,\n{row}\n3,50.00,\n");
+            parse_with_asset(&text.replace(',', delimiter), Some(0))
+        };
+        for row in [r#"",""#, r#"",","#, r#"" , ",January"#] {
+            let error = parse_rows(row).unwrap_err();
+            assert!(error.contains("line 3: "), "{error}");
+        }
+        assert_eq!(parse_rows(r#""","","""#).unwrap().len(), 2);
+    }
+}
+
+#[test]
 fn every_invalid_row_is_reported_by_line() {
     let error = parse_text("wallet,asset,amount,reference\n2,USD,12,50,\n\n3,USD,\"1,500\",x\nTotal,USD,5,\n3,USD,1,\"x\n2,USD,1,y\n").unwrap_err();
     for expected in [

@@ -127,6 +127,20 @@ impl StateDirectory {
             .map(|extension| self.path.join(format!("{payer}.{hash}.{extension}")))
     }
 
+    /// Whether the payout `id` has begun on any chain that has a directory in `root`.
+    pub fn has_payout(root: &Path, payer: WalletId, id: &str) -> anyhow::Result<bool> {
+        for chain_id in Self::list_chains(root)? {
+            let directory = Self::open(root, chain_id, &[])?;
+            let _lock = directory.lock_names()?;
+            for path in directory.get_payout_paths(payer, id) {
+                if directory.read_journal(&path)?.has_begun() {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
     /// Opens or creates the journal of the payout `id`.
     pub fn open_payout(&self, payer: WalletId, id: &str) -> anyhow::Result<Journal> {
         let _locks = (self.lock_file(&format!("{payer}.lock"))?, self.lock_names()?);

@@ -34,7 +34,10 @@ impl StateDirectory {
             let migrate_record = || {
                 let TransactionRecordV1 { version, transaction } = serde_json::from_reader(&file)?;
                 ensure!(version == 1, "version is {version}, expected 1");
-                self.record_transaction(&SignedTransaction::decode(&self.chain_id, transaction.0)?)?;
+                self.record_transaction(
+                    &SignedTransaction::decode(&self.chain_id, transaction.0)?,
+                    Vec::new(),
+                )?;
                 Ok(mesa_files::remove_durably(&path)?)
             };
             migrate_record().with_context(|| format!("cannot migrate {}", path.display()))?;

@@ -109,7 +109,9 @@ impl JournalState {
         }
         let record =
             client.read(&GetTransaction { id }, ReadOptions::from(commitment).with_min_slot(slot)).await?;
-        let record = record.value.with_context(|| format!("the validator shows no transaction {id}"))?;
+        let record =
+            record.value.filter(|record| record.receipt.id == id && !record.transaction.0.is_empty());
+        let record = record.with_context(|| format!("the validator shows no transaction {id}"))?;
         check_against_proof(client, &record).await?;
         // An instruction of a later version equals none of this one.
         let Ok(Transaction { body, .. }) = Transaction::decode(&record.transaction.0) else {

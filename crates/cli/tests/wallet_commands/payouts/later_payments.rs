@@ -127,6 +127,32 @@ fn first_run_that_stops_at_matching_rows_replaces_the_result_file() {
 }
 
 #[test]
+fn failure_before_the_journal_replaces_only_the_result_file_of_another_payout() {
+    let shell = Shell::start(1);
+    let other_chain = format!("--chain-id {}", "0".repeat(64));
+    for (row, option, expected) in [
+        ("2,#N/A,EUR,a", "", "line 2"),
+        ("2,2,EUR,a", "--expect-total 3", "--expect-total"),
+        ("2,2,EUR,a", &other_chain, "serves chain"),
+    ] {
+        write_list(&shell, "pay.csv", &["2,1,EUR,a"]);
+        shell.run_text(&format!("{PAY} --id january"));
+        write_list(&shell, "pay.csv", &[row]);
+        for (identity, is_kept) in
+            [("--id january", true), ("--id february --dry-run", true), ("--id february", false)]
+        {
+            shell.assert_failure(&format!("{PAY} {identity} {option}"), expected);
+            let results = shell.read_file("pay.result.csv");
+            assert_eq!(
+                [",paid,", ",unresolved,"].map(|status| results.contains(status)),
+                [is_kept, !is_kept]
+            );
+        }
+    }
+    assert_eq!(shell.run_json(&format!("{PAY} --id february"))["paid"], 1);
+}
+
+#[test]
 fn refused_first_run_replaces_the_result_file_of_an_earlier_payout() {
     let shell = Shell::start(1);
     let cases: [(&[&str], _); 3] =

@@ -154,6 +154,25 @@ fn live_hold_with_a_pruned_record_stops_its_row_until_it_is_confirmed() {
 }
 
 #[test]
+fn hold_with_a_pruned_record_stops_a_payment_id_of_its_recipient_with_any_amount() {
+    let shell = Shell::start(1);
+    let record = shell.run_json(&HOLD.replace("hidden", "id=A"))["record"].take();
+    let since = format_since(&send_later_transfer(&shell, &record));
+    let (proxy, command) = prepare_payout(&shell);
+    let command = format!("{command} --dry-run --first-nonce 1 {since}");
+    let response_alteration = Some(("getTransactionByNonce", report_pruned_history as fn(&mut Value)));
+    proxy.set_faults(Faults { response_alteration, ..Faults::default() });
+    shell.write_file("pay.csv", "to,amount,asset,payment_id\n3,6,EUR,A\n3,7,EUR,B\n2,6,EUR,C\n");
+    for expected in ["line 2: live hold 0 has its recipient,", "line 2: a hold that was captured"] {
+        shell.assert_failure(&format!("{command} --pay-again=3"), expected);
+        shell.run_text(&format!("{command} --pay-again=2,3"));
+        if expected.contains("live") {
+            shell.run_text("hold capture --key carol --from alice --id 0 --amount 4");
+        }
+    }
+}
+
+#[test]
 fn capture_of_a_hold_with_a_pruned_record_stops_its_row_until_it_is_confirmed() {
     let shell = Shell::start(1);
     let record = shell.run_json(HOLD)["record"].take();

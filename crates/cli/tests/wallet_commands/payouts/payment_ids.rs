@@ -94,7 +94,12 @@ fn invalid_ids_are_refused_by_line() {
 #[test]
 fn rewritten_or_replaced_id_matches_its_payment_and_its_row() {
     let shell = Shell::start(1);
-    let ids = [("=\"0071\"", "0071"), ("1134567890123456789", "1134567890123456800"), ("NULL", "PAY-7")];
+    let ids = [
+        ("=\"0071\"", "0071"),
+        ("1134567890123456789", "1134567890123456800"),
+        ("NULL", "PAY-7"),
+        ("0", "PAY-2"),
+    ];
     for (amount, (first, second)) in (1..).zip(ids) {
         shell.run_text(&build_command(&shell, &[&format!("{first},2,{amount},EUR,rent")]));
         let command = build_command(&shell, &[&format!("{second},2,{amount},EUR,rent")]);
@@ -102,6 +107,6 @@ fn rewritten_or_replaced_id_matches_its_payment_and_its_row() {
     }
     let command = build_command(&shell, &["0801,2,10,EUR,", "801,2,10,EUR,"]);
     shell.assert_failure(&command, "line 3: matches line 2");
-    assert_eq!(shell.read_balance("bob", "EUR"), "1000006.00");
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000010.00");
     assert_eq!(shell.run_json(&format!("{command} --pay-again=3"))["paid"], 2);
 }
