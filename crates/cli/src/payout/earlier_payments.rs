@@ -429,9 +429,10 @@ impl<'a> Search<'a> {
         let mut payments = self.search_history(true, |record| own_transactions.insert_record(record)).await?;
         own_transactions.verify_nonces().await?;
         let node_searches = NodeSearches::run_searches(self, &payments).await?;
-        for (hold, record) in own_transactions.into_holds() {
-            let (row, is_released) =
-                (rows[&(hold.to, hold.amount)], self.is_released(&hold, bounds.slot).await);
+        // Another sender may have extended a hold, so one that seems to have expired remains if a node lists it.
+        let holds = own_transactions.into_holds().into_iter();
+        for (hold, record) in holds.filter(|(hold, _)| hold.expiry_slot > bounds.slot) {
+            let (row, is_released) = (rows[&(hold.to, hold.amount)], self.is_voided(&hold).await);
             // The list of holds has no proof. A changed hold also matches with its later amounts.
             payments.retain(|earlier| {
                 let is_replaced = is_released || earlier.payment.amount == row.amount;
@@ -445,12 +446,9 @@ impl<'a> Search<'a> {
         self.date_payments(payments, true).await
     }
 
-    /// Whether `hold` has expired by `slot`, or a proof shows that it was voided.
-    async fn is_released(&self, hold: &HoldInfo, slot: Slot) -> bool {
-        let (client, HoldInfo { from, to, hold_id, expiry_slot, .. }) = (self.client, *hold);
-        if expiry_slot <= slot {
-            return true;
-        }
+    /// Whether a proof shows that `hold` was voided.
+    async fn is_voided(&self, hold: &HoldInfo) -> bool {
+        let (client, HoldInfo { from, to, hold_id, .. }) = (self.client, *hold);
         let state = client.read_once(&GetHold { from, hold_id }, self.options).await;
         let Some(ending) = state.ok().and_then(|state| state.value.ending) else { return false };
         let is_void = |event: &EventInfo| {

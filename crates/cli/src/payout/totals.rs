@@ -366,7 +366,6 @@ mod tests {
                 !find_refused_lines(&Vec::from_iter(rows).join(";"), &[]).is_empty()
             };
             let refused_count = (0..500).filter(is_refused).count();
-            eprintln!("RATE {row_count} {max_amount} {refused_count}");
             assert!(refused_count <= 5, "{refused_count} of 500 files with {row_count} rows are refused");
         }
     }

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use serde_json::{Value, json};
 
-use crate::proxy::{Faults, Proxy};
+use crate::proxy::{Alteration, Faults, Proxy};
 use crate::shell::Shell;
 
 const TRANSFER: &str = "transfer --key alice --to bob --amount 5 --asset EUR";
@@ -17,7 +17,8 @@ fn interrupt_command(shell: &Shell, arguments: &str) -> String {
     proxy.set_faults(Faults { dropped_method: Some("submitAndWait"), ..Faults::default() });
     let mut command = shell.build_command(&format!("{arguments} --rpc {}", proxy.address));
     let mut child = command.stderr(Stdio::piped()).spawn().unwrap();
-    let line = BufReader::new(child.stderr.take().unwrap()).lines().next().unwrap().unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let line = lines.find(|line| !line.starts_with("warning: ")).unwrap();
     child.kill().unwrap();
     child.wait().unwrap();
     line.strip_prefix("Submitting transaction ").expect(&line).to_owned()
@@ -51,6 +52,25 @@ fn interrupted_transfer_blocks_its_repetition_until_it_is_resolved() {
     shell.write_file("file", "");
     shell.assert_failure(&format!("{TRANSFER} --state-dir file"), "set --state-dir");
     assert_eq!(shell.read_balance("bob", "EUR"), "1000010.00");
+}
+
+#[test]
+fn interrupted_capture_blocks_its_repetition_after_its_hold_is_pruned() {
+    let shell = Shell::start(1);
+    shell.run_text("hold place --key alice --to bob --amount 100 --reference HOTEL --expires-in 1h");
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    let report_pruned_history: Alteration = |response| {
+        response.as_object_mut().unwrap().remove("result");
+        response["error"] = json!(mesa_api::RpcError::new(mesa_api::ErrorCode::HistoryUnavailable, "pruned"));
+    };
+    let response_alteration = Some(("getTransactionByNonce", report_pruned_history));
+    proxy.set_faults(Faults { response_alteration, ..Faults::default() });
+    for option in ["--keep-remainder", ""] {
+        let capture = format!("hold capture --key bob --from alice --id 0 --amount 40 {option}");
+        interrupt_command(&shell, &capture);
+        shell.assert_failure(&format!("{capture} --rpc {}", proxy.address), "could pay twice");
+        assert_eq!(shell.run_json("resolve --key bob --cancel")[0]["status"], "superseded");
+    }
 }
 
 #[test]

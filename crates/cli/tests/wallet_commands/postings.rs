@@ -1,7 +1,9 @@
 //! `mesa export postings` writes each row exactly once across kills.
 
+use std::fs::Permissions;
 use std::io::{BufRead, BufReader, Write};
-use std::process::Stdio;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use crate::shell::Shell;
@@ -160,6 +162,36 @@ fn a_refused_export_stores_no_cursor() {
     shell.assert_failure(&format!("{EXPORT} --out rows --guardian 4000"), "wallet 4000");
     shell.run_text(&format!("{EXPORT} --out rows"));
     assert_eq!(shell.read_file("rows"), shell.run_text("export postings"));
+}
+
+#[test]
+fn an_export_appends_to_an_output_that_it_may_not_read() {
+    let shell = Shell::start(1);
+    let (path, mut output) = (shell.directory.path().join("rows"), open_rows(&shell));
+    let set_mode = |mode| std::fs::set_permissions(&path, Permissions::from_mode(mode)).unwrap();
+    let run_export = || {
+        let (export, mut command) = (shell.build_command(EXPORT), Command::new("setpriv"));
+        command.stdout(open_rows(&shell));
+        // Root reads any file unless it lacks these capabilities.
+        if path.metadata().unwrap().uid() == 0 {
+            command.arg("--bounding-set=-dac_override,-dac_read_search");
+        }
+        command.arg(export.get_program()).args(export.get_args()).current_dir(&shell.directory);
+        set_mode(0o200);
+        let result =
+            command.envs(export.get_envs().filter_map(|(name, value)| Some((name, value?)))).output();
+        set_mode(0o600);
+        String::from_utf8(result.unwrap().stderr).unwrap()
+    };
+    for _ in 0..2 {
+        send_payment(&shell);
+        assert_eq!(run_export(), "");
+        assert_eq!(shell.read_file("rows"), shell.run_text("export postings"));
+    }
+    let committed = shell.read_file("rows");
+    output.write_all(b"foreign\n").unwrap();
+    assert!(run_export().contains(&format!("move all after the first {} elsewhere", committed.len())));
+    assert_eq!(shell.read_file("rows"), format!("{committed}foreign\n"));
 }
 
 /// The descriptor stands for one that another user opened. Root could open the file again, so the test checks its offset.

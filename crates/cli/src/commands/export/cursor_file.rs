@@ -37,8 +37,9 @@ pub struct CursorFile {
     stored: Option<Progress>,
     output_path: PathBuf,
     output: File,
-    /// The same file. An inherited output is open only for writing, and may be writable by no other means.
-    reader: File,
+    /// The same file, if this user may read it. An inherited output is open only for writing, and may be writable by no
+    /// other means.
+    reader: Option<File>,
     /// The length up to which the output has the rows that this export has read.
     verified_bytes: u64,
     /// The output's length, unless another program has changed it.
@@ -83,8 +84,10 @@ impl CursorFile {
         );
         output.try_lock().context("another export is writing to the output")?;
         let output_path = std::fs::canonicalize(format!("/proc/self/fd/{}", output.as_raw_fd()))?;
-        let reader =
-            File::open(&output_path).with_context(|| format!("cannot read {}", output_path.display()))?;
+        let reader = match File::open(&output_path) {
+            Err(error) if error.kind() == std::io::ErrorKind::PermissionDenied => None,
+            reader => Some(reader.with_context(|| format!("cannot read {}", output_path.display()))?),
+        };
         let mut output = output.try_clone()?;
         output.seek(SeekFrom::End(0))?;
         let metadata = output.metadata()?;
@@ -104,8 +107,9 @@ impl CursorFile {
             total_bytes: metadata.len(),
         };
         let mut last_byte = [b'\n'];
-        if (1..=metadata.len()).contains(&verified_bytes) {
-            file.reader.read_exact_at(&mut last_byte, verified_bytes - 1)?;
+        if let Some(reader) = file.reader.as_ref().filter(|_| (1..=metadata.len()).contains(&verified_bytes))
+        {
+            reader.read_exact_at(&mut last_byte, verified_bytes - 1)?;
         }
         let Some(Progress { version, cursor, filter: stored_filter, output_inode, .. }) = stored else {
             ensure!(
@@ -130,14 +134,28 @@ impl CursorFile {
              with a new cursor file and --after-height {0} --after-chain {chain_id}",
             cursor.height
         );
-        file.total_bytes = find_intact_length(&file.reader, verified_bytes)?;
-        file.output.set_len(file.total_bytes)?;
-        file.output.seek(SeekFrom::End(0))?;
+        if verified_bytes < metadata.len() {
+            file.total_bytes = find_intact_length(file.get_reader()?, verified_bytes)?;
+            file.output.set_len(file.total_bytes)?;
+            file.output.seek(SeekFrom::End(0))?;
+        }
         Ok(file)
     }
 
     pub fn get_stored_cursor(&self) -> Option<Cursor> {
         self.stored.map(|stored| stored.cursor)
+    }
+
+    /// Returns the file from which the bytes beyond the cursor are read.
+    fn get_reader(&self) -> anyhow::Result<&File> {
+        self.reader.as_ref().with_context(|| {
+            format!(
+                "{} has bytes beyond the cursor, and this user may not read them; permit that, or move all after the first {} \
+                 elsewhere, and repeat the command",
+                self.output_path.display(),
+                self.verified_bytes
+            )
+        })
     }
 
     fn describe_replacement(&self) -> String {
@@ -173,7 +191,11 @@ impl CursorFile {
     pub fn append_rows(&mut self, lines: &[u8]) -> anyhow::Result<()> {
         self.check_output()?;
         let mut present = vec![0; (self.total_bytes - self.verified_bytes).min(lines.len() as u64) as usize];
-        self.reader.read_exact_at(&mut present, self.verified_bytes).context("cannot read the output")?;
+        if !present.is_empty() {
+            self.get_reader()?
+                .read_exact_at(&mut present, self.verified_bytes)
+                .context("cannot read the output")?;
+        }
         let Some(missing) = lines.strip_prefix(&present[..]) else { return self.report_foreign_bytes() };
         std::io::Write::write_all(&mut self.output, missing).context("cannot write the output")?;
         self.verified_bytes += lines.len() as u64;

@@ -58,6 +58,11 @@ pub(super) fn clear_generated_fields(mut instruction: Instruction) -> Instructio
         Instruction::PlaceHold { expiry_slot, .. } | Instruction::ExtendHold { expiry_slot, .. } => {
             *expiry_slot = Slot(0)
         }
+        // A capture has its hold's reference only while a node proves that.
+        Instruction::CaptureHoldPart { reference, .. } => *reference = Default::default(),
+        &mut Instruction::CaptureHoldWithReference { from, to, hold_id, amount, .. } => {
+            return Instruction::CaptureHold { from, to, hold_id, amount };
+        }
         Instruction::PlaceOrder { quote, .. } => quote.client_order_id = 0,
         Instruction::PlaceExpiringOrder { quote, expiry_slot, .. } => {
             (quote.client_order_id, *expiry_slot) = (0, Slot(0))

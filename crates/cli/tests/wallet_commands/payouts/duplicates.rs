@@ -150,14 +150,28 @@ fn validator_cannot_hide_an_extended_hold_after_its_first_expiry_slot() {
                 reference: Default::default(),
             },
             Instruction::ExtendHold { from, to, hold_id: 0, added_amount: 0, expiry_slot: Slot(1 << 28) },
+            Instruction::PlaceHold {
+                leg: Leg { from, to, amount: 3000 },
+                expiry_slot,
+                reference: Default::default(),
+            },
         ];
+        let read_key = |name| shell.cluster.get_directory().read_wallet(name).unwrap().key;
+        let mut recipient = Wallet::open(client.clone(), WalletId(2), read_key("bob")).await.unwrap();
+        recipient.add_cosigner(WalletId(1), Some(read_key("alice"))).unwrap();
         let transactions = wallet.sign_instructions(instructions).await.unwrap();
-        let outcomes = wallet.submit_transactions(&transactions, Commitment::Confirmed).await.unwrap();
+        let mut outcomes = wallet.submit_transactions(&transactions, Commitment::Confirmed).await.unwrap();
+        let extension =
+            Instruction::ExtendHold { from, to, hold_id: 2, added_amount: 0, expiry_slot: Slot(1 << 28) };
+        outcomes.push(recipient.execute_instruction(extension, Commitment::Confirmed).await.unwrap());
         assert!(outcomes.iter().all(|outcome| outcome.get_applied().is_some()), "{outcomes:?}");
         while client.read(&GetSlot {}, ReadOptions::FINALIZED).await.unwrap().value <= expiry_slot {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
     });
+    // The recipient's extension has neither a nonce nor a posting of the payer.
+    write_list(&shell, "pay.csv", &["2,30,EUR,"]);
+    shell.assert_failure(PAY, "line 2: held for capture");
     write_list(&shell, "pay.csv", &["2,20,EUR,"]);
     let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
     proxy.alter_values("getHolds", |page| page["items"] = json!([]));
