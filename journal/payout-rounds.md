@@ -40,6 +40,8 @@ That used to stop the run, but would now pass unnoticed. So a round that met ano
 
 A first version missed one case, found by reading: a sponsored or free `noop` changes no balance of its sender, so the search for reservations, which read the accounts' histories, did not see it. That search now also looks up the recent nonces that no history lists.
 
+A round without `noop`s is now [sent one transaction at a time](bugs/payout-misses-payment-during-run.md#a-transfer-that-supersedes-one-row-and-pays-a-later-one). The measurements below precede that.
+
 ## Batches
 
 The first row of a round stays a single transfer, because ff3b092f cannot decode a reservation in a batch. A round has 2,048 rows, and up to 16,384 after a fast one, which keeps its receipts within one response.

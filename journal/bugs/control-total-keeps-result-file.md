@@ -6,6 +6,6 @@
 
 **Cause.** `Payout::new` compares the totals before the refusal can be written.
 
-**Open.** No fix was tried. The totals could be compared after the journal is opened.
+**Fix.** [The same as for a file that cannot be parsed](payout-keeps-stale-result-file.md). Comparing the totals later would have covered only this failure.
 
-**Test.** `test_known_issue_failed_control_total_keeps_the_earlier_result_file`.
+**Test.** `failure_before_the_journal_replaces_only_the_result_file_of_another_payout`.

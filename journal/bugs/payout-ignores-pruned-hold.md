@@ -14,3 +14,6 @@
 
 **The same mistake after a capture,** found by a model tester of that fix. A capture takes its reference from the hold's record, and without one it matched no row that has a reference, so the row was paid again. It now matches any reference too. Test: `capture_of_a_hold_with_a_pruned_record_stops_its_row_until_it_is_confirmed`.
 The first version dropped the capture's record to mark that. The next model tester showed that this skipped the proof of its time, so a lying validator could age a whole list. It is now a flag.
+
+**The same mistake with a payment id,** found by reading. An id is in the hold's reference, so a hold without a record was compared only by its amount, and its id was paid again with another. Such a hold now matches every row of its recipient that has an id, and `--pay-again` overrides that. An inherited hold is exempt if the search of its own chain has read its record.
+Matching the rows of other recipients too was rejected: one unrelated hold would stop every payout. Its record precedes `--since`, before which no id is found. Test: `hold_with_a_pruned_record_stops_a_payment_id_of_its_recipient_with_any_amount`.

@@ -10,6 +10,7 @@ The first fix covered only matches, and another model tester kept the old file w
 
 **Cost.** Release 0.4.0 refuses to run beside such a result file until it is removed.
 
-**Open.** A file that cannot be parsed, or a failed connection, leaves the old result file, because the run has no rows to write. `test_known_issue_unparsable_payout_keeps_the_earlier_result_file` is expected to fail.
+A file that could not be read or parsed, or a failed connection, still left it, because the run had no rows to write. It now writes one `unresolved` row without terms. A file without rows would pass a check that every row is paid, and a removed one would lose its permissions.
+The chain may be unknown, so the file is kept if the `--id` has a journal on any chain. It is also kept if the key file is unreadable, because journals are named by the payer. A warning then says so.
 
-**Tests.** `first_run_that_stops_at_matching_rows_replaces_the_result_file`, `refused_first_run_replaces_the_result_file_of_an_earlier_payout`.
+**Tests.** `first_run_that_stops_at_matching_rows_replaces_the_result_file`, `refused_first_run_replaces_the_result_file_of_an_earlier_payout`, `failure_before_the_journal_replaces_only_the_result_file_of_another_payout`.

@@ -9,11 +9,32 @@
 A run first checks the rows that the previous, unfinished run paid, from that run's journaled height to its last payment. A later payment is no evidence, because it may be next month's. A `decisions` record marks the preceding rows as checked, and is repeated after a report, so each is made once.
 A new record with the checked height was rejected: it needs a new journal version, and would leave the journals of 0.4.0 unchecked. If the height is pruned, the run warns and continues, because failing would block the payout for good.
 
-**Open: a row in flight is still paid twice, and reported afterwards.** This entry first argued that no fix exists. A model's second reading refuted that for the main case.
-
-- *Another program pays with the payer's nonces.* Still to try: keep one transaction in flight, whose nonce directly follows the searched state. The other payment then supersedes it or follows it. The cost is one confirmation per batch of 255 rows. It was not built. `test_known_issue_payout_repeats_a_transfer_that_precedes_its_submission` is expected to fail.
-- *Another wallet sends a settlement or a capture.* No fix exists in the client. It takes no nonce of the payer, no instruction depends on the absence of a payment, and it can execute between the last search and the row.
-
 **Cost.** Each round's postings are read back, from up to three nodes of a small network. The journal's format is unchanged.
 
 **Tests.** `settlement_during_the_run_stops_a_row_of_a_later_round`, `double_payment_is_reported_once_although_it_fails_the_round`, `double_payment_of_a_killed_run_is_reported_once_by_the_next`.
+
+## A transfer that supersedes one row and pays a later one
+
+This entry first argued that no fix exists for a row in flight. A model's second reading refuted that for a program that uses the payer's nonces.
+
+**Cause.** A round sent all transactions after its first together. A transfer that took the nonce of one released the next, whatever it had paid.
+
+**Fix.** A transaction is sent only after a proof of the one before it. If that was superseded, the blocks up to the superseding transaction are searched first. A match, a failed search or a second consecutive supersession cancels the rest of the round. Cancelling at each supersession needs no search, but was rejected, because every unrelated payment would cost up to a round of `noop`s.
+A resumed round is also resent singly, and cancelled from its first superseded transaction on.
+A round must end before it expires, so one of single transfers now starts with 16 rows and grows with the rows that the previous one *paid*. Its size used to follow the rows that it had signed, and a round that was superseded at once would have looked fast.
+
+**Cost.** One confirmation and one proof per transaction. These are seconds on four local validators, over loopback, on a 32-core host with a load average above 100, alternating. The old build is a release build, and the new one has `opt-level = 2`.
+
+| Case | Before | After |
+| --- | --- | --- |
+| `payout_time.py`: 100,000 rows, 100 payees | 7.31, 4.54, 3.86 | 11.01, 11.72, 10.73 |
+| 500 rows with `--single-transfers` | 0.49, 0.89, 1.85 | 6.88, 8.98, 9.53 |
+
+The first case now misses its target of 5 s. At 150 ms per transaction, 100,000 rows would take a minute in batches and four hours singly.
+
+**Tests.** `transfer_that_supersedes_a_row_stops_the_later_row_that_it_pays`, for a first and a resumed run. `unrelated_transfer_that_supersedes_a_row_costs_no_noop`.
+`payout_proves_every_paid_row` found the last row by its position in a response with several results, and now finds it by its amount.
+
+**Open: beside a busy program.** Its rounds start with `noop`s and are still sent at once. A payment may be sent only after the preceding nonce is confirmed and searched, and a program that submits its next transaction on that same confirmation is always earlier. `known_issue_payout_repeats_a_transfer_of_a_busy_payer` is expected to fail.
+
+**No fix exists** for a settlement or a capture that another wallet sends. It takes no nonce of the payer, no instruction depends on the absence of a payment, and it can execute between the last search and the row.

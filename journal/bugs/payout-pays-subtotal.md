@@ -9,9 +9,11 @@ The first fix lacked the second condition, and a model tester had the subtotal o
 
 **Cost.** Payments of 1,200, 1,300 and 2,500 at the start of a file need `--not-total`.
 
-**Open.** A single subtotal is paid if its group touches neither end of the file. Comparing each row with every preceding range would refuse most large files by coincidence; a limit on the file's size is still to try. `test_known_issue_payout_pays_the_subtotal_of_an_inner_group` is expected to fail.
+**An inner group.** A lone subtotal was still paid if its group touched neither end of the file. Comparing each row with every adjacent range would refuse most large files: a row equals such a sum by chance about once in `mean / divisor` cases, for the mean and the greatest common divisor of the terms. So such a row needs `--not-total` if that ratio is at least 100 times the file's row count. Salaries of 3,000 with cents are covered up to 3,000 rows.
+A fixed limit on the file's size was not built, because it ignores how round the amounts are.
+Of 500 files with uniformly random amounts, the rule refused none with 10 rows up to 30.00, 50 rows up to 150.00 or 5,000.00, or 300 rows up to 900.00. With 300 rows up to 5.00, all rules together refused 3.
 
-**Test.** `total_row_with_an_unknown_label_and_its_own_address_is_refused`.
+**Tests.** `total_row_with_an_unknown_label_and_its_own_address_is_refused`, `few_files_have_an_inner_sum_by_chance`.
 
 ## What has no fix
 
@@ -19,7 +21,7 @@ In each case, the same input is also a correct payout, so any refusal would hit 
 
 | Input | The correct payout that equals it |
 | --- | --- |
-| An outdated total with an address and an unknown label, or one subtotal of round amounts | A payment to a payee of that name. `--expect-total` and `--expect-rows` supply what the file lacks |
+| An outdated total with an address and an unknown label, or one subtotal that a file of its length often has by chance, such as one of round amounts | A payment to a payee of that name. `--expect-total` and `--expect-rows` supply what the file lacks |
 | `DO NOT PAY` in a name or a reference | Those cells are free text in any language. A list of phrases would be incomplete, and a `status` column states this |
 | A copy with new references, over five days after its payment | A weekly payout. Payment ids tell the two apart |
 | A copy with a `--since` after its payment | The user has excluded those blocks, which may be pruned. Other payouts' journals were not used instead, because they cover only one machine |

@@ -15,8 +15,17 @@
 | The same, if the file's other ids are paid | Rejected. It stops every export of a sliding period |
 | The same, if exactly one id has no digit | Chosen, unless both have one length and letters: a quarter of random 8-character ids have no digit |
 
-**Remains.** A placeholder with a digit, such as `0`, one with the length of an alphanumeric id, and one that is corrected after five days cannot be told from an id.
+A model tester then had a row paid again after the placeholder `0`. An id of zeros and punctuation, or a negative number, now counts as having no digit.
+The limit of five days existed because one old `NULL` would stop a recurring payment for good. An older placeholder now matches too, until an id of the row's kind has paid those terms.
 
-**Cost.** These matches need `--pay-again=LINE` if they are new payments.
+**No fix exists** where the input is also a correct payout:
 
-**Tests.** `different_ids_match_only_if_one_may_have_become_the_other`, `rewritten_or_replaced_id_matches_its_payment_and_its_row`, `invalid_ids_are_refused_by_line`, `resumed_row_is_not_sent_after_its_id_was_paid_with_the_amount_of_another_row`.
+| Input | The correct payout that equals it |
+| --- | --- |
+| A placeholder such as `9999` or `TBD1` | Two equal payments with two ids |
+| A word with the length of the alphanumeric id that replaces it | The same, with random ids |
+| A correction after five days, and after a later payment with those terms and a real id | The next payment of that series |
+
+**Cost.** These matches need `--pay-again=LINE` if they are new payments, as does a counter that starts at 0.
+
+**Tests.** `different_ids_match_only_if_one_may_have_become_the_other`, `old_placeholder_stops_a_recurring_payment_only_once`, `rewritten_or_replaced_id_matches_its_payment_and_its_row`, `invalid_ids_are_refused_by_line`, `resumed_row_is_not_sent_after_its_id_was_paid_with_the_amount_of_another_row`.

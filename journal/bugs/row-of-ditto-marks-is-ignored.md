@@ -6,6 +6,8 @@
 
 **Cause.** The row is valid CSV for one cell that holds the delimiter, and the payout skips it.
 
-**Open.** No fix was tried.
+**Fix.** Below the header, a line without a payment is refused if one of its cells holds the delimiter and no text. The check precedes the trimming of cells, which would remove a tab. No option ignores that line.
 
-**Test.** `test_known_issue_payout_omits_a_row_of_two_ditto_marks`.
+**Cost.** None found: 61 variants of an ordinary file give the same results as before.
+
+**Test.** `row_of_ditto_marks_is_refused`.

@@ -1,0 +1,13 @@
+# An interrupted capture was repeated with another reference
+
+**Found by** a model tester of the clients.
+
+**Symptom.** `hold capture --keep-remainder` was killed and applied. Once the gateway had pruned the hold's placement, the same command captured again.
+
+**Cause.** A capture has its hold's reference only while a node proves that, so the two instructions differed.
+
+**Fix.** The comparison with journaled transactions ignores a capture's reference, as it does the other fields that the user does not type.
+
+**Cost.** None.
+
+**Test.** `interrupted_capture_blocks_its_repetition_after_its_hold_is_pruned`.
