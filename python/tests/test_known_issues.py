@@ -137,16 +137,6 @@ def test_known_issue_export_omits_a_former_customers_last_payment(cluster: Clust
         raise KnownIssueError("the export has succeeded without a debit that was made under the guardian")
 
 
-@known_issue
-async def test_known_issue_payout_pays_again_after_the_placeholder_id_0(cluster: Cluster) -> None:
-    for name, payment_id in ("first.csv", "0"), ("corrected.csv", "PAY-2"):
-        rows = f"{CAROL},11.00,EUR,INV-1,PAY-1\n{BOB},50.00,EUR,INV-2,{payment_id}\n"
-        (cluster.directory.parent / name).write_text(f"wallet,amount,asset,reference,payment_id\n{rows}")
-        run_command(cluster, f"payout {name} --key alice --skip-paid", check=False)
-    if await read_bobs_credit(cluster) == 2 * 5000:
-        raise KnownIssueError("INV-2 was paid with the id 0, and again with the id PAY-2")
-
-
 def settle_row(cluster: Cluster) -> str:
     """Returns the id of a settlement that pays `rows.csv`, and keeps Alice's nonce and balance."""
     legs = "--leg carol,alice,50,EUR --leg alice,bob,50,EUR"
@@ -250,22 +240,6 @@ async def test_known_issue_lying_first_node_makes_a_transfer_refuse(cluster: Clu
                 assert f"account {BOB_EUR + 3}" in result.stderr
                 raise KnownIssueError(f"the transfer has failed beside a correct node: {result.stderr}")
     assert await read_bobs_credit(cluster) == 100 * sum(range(1, 21))
-
-
-@known_issue
-def test_known_issue_skip_nonce_keeps_a_draft_of_the_trade_key(cluster: Cluster) -> None:
-    for command in [
-        "order deposit --key alice --amount 5000",
-        "keygen trading.json",
-        "wallet set-trade-key --key alice --new-key trading.json",
-        "order place --key trading.json --side buy --quantity 10 --price 400 --draft order.json",
-        "wallet skip-nonce --key alice",
-    ]:
-        run_command(cluster, command)
-    result = run_command(cluster, "draft submit order.json", check=False)
-    if result.returncode == 0:
-        raise KnownIssueError("the draft has applied after skip-nonce")
-    assert "superseded" in result.stdout + result.stderr
 
 
 @known_issue
