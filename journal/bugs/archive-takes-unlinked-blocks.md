@@ -12,3 +12,5 @@
 - **Pruning** needed no change: a validator counts an archive only if its finalized block is the validator's own (`a_conflicting_history_halts_the_archive_and_permits_no_pruning`).
 - **Tests.** `neither_a_repair_nor_a_refill_takes_abandoned_blocks_at_pruned_heights` and `a_source_with_a_longer_abandoned_chain_halts_no_archive_during_an_outage`. With the earlier binary, the first got the abandoned block from `getBlock`, and the second a halt. `only_ancestors_of_the_known_block_are_linked` covers the walk.
   `known_issue_an_archive_copies_abandoned_blocks_while_no_validator_answers` shows the limit.
+
+**Later.** Commit 29957fd9 ("Store only history that hashes link to a trusted result") ended the expected failure `known_issue_an_archive_copies_abandoned_blocks_while_no_validator_answers`.

@@ -18,3 +18,5 @@ Above that slot, peers with over 1/3 of the stake must supply the same block. Wi
 `known_issue_a_backfill_takes_unlinked_blocks_if_no_validator_has_the_restart_plan` shows it.
 
 **Tests.** The two new tests that start with `below_a_header_that_no_holder_has`; the first case was an expected failure before. `a_later_plan_keeps_the_slot_of_the_lowest_one`.
+
+**Later.** Commit 29957fd9 ("Store only history that hashes link to a trusted result") ended the expected failure `known_issue_a_backfill_takes_unlinked_blocks_if_no_validator_has_the_restart_plan`.

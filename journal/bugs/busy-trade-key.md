@@ -24,3 +24,5 @@ A revocation without a nonce: every status and proof assumes that a transaction 
 A higher limit only moves that rate. The owner must be able to fill every skipped nonce before the expiry, in case the key stops just below, and an abandoned revocation stays valid for that long. Only a revocation without a nonce removes the race.
 
 **Tests.** `crates/mempool/tests/mempool/key_changes.rs`, all of which failed before; `crates/cli/tests/wallet_commands/trade_keys.rs`, which fails without the retries; `python/tests/test_trade_keys.py`, which fails with the earlier client.
+
+**Later.** Commit b2e7d89f ("Add trade nonces, freeze_wallet and client fields in rules version 5") ended the expected failure `known_issue_a_trade_key_outruns_its_revocation`.

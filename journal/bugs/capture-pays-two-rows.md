@@ -15,3 +15,5 @@
 **Tests.** `capture_matches_the_reference_of_its_hold_and_its_own` and `capture_of_a_hold_without_a_reference_pays_only_the_row_with_its_own`; the previous binary skips the second row. Open: `known_issue_capture_pays_a_second_row_after_its_hold_is_pruned`.
 
 [A later design](../understood-input.md) closed the open case.
+
+**Later.** Commit 4d5353d9 ("Refuse an unproven answer of one node without --trust-node") ended the expected failure `known_issue_capture_pays_a_second_row_after_its_hold_is_pruned`.

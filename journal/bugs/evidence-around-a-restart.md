@@ -1,4 +1,4 @@
-# Evidence can name a correct validator around a restart by rule R4 (open)
+# Evidence can name a correct validator around a restart by rule R4 (that rule is deleted)
 
 **Found by** reading [evidence.md](../evidence.md), and reproduced on the consensus core. A validator acks one of an equivocating leader's two blocks, and loses its disk. The restart plan has it ack the other one. Whoever kept the first ACK holds a valid `double_ack` proof. No block or answer is wrong.
 
@@ -9,3 +9,5 @@ A collector could skip every slot that may precede the restart, but nobody knows
 A correct validator that returns with abandoned blocks now [sends none of them](returning-validator-halts-ledger.md) if its chain is the higher one, which removes the ordinary source of old statements.
 
 **Test.** `known_issue_a_restart_plan_makes_a_correct_validator_ack_two_blocks_of_one_slot`.
+
+**Later.** Commit 44ff3f45 ("Delete the restart procedure that kept the chain id") ended the expected failure `known_issue_a_restart_plan_makes_a_correct_validator_ack_two_blocks_of_one_slot`.

@@ -15,3 +15,5 @@ Test: `known_issue_a_directory_that_an_early_build_pruned_has_no_pruned_time`, w
 
 **A second cause,** seen in a rerun of a model tester's downgrade script. A removal deleted the sidecar first, so a kill between the two files left a snapshot that the next start reported and counted as damaged.
 The sidecar now goes last, and the next publication removes one that was left. Test: `an_interrupted_removal_leaves_no_snapshot_that_looks_damaged`, which finds the old snapshot without the fix.
+
+**Later.** Commit dfcb4efc ("Expect no pruned time after an early build has pruned") ended the expected failure `known_issue_a_directory_that_an_early_build_pruned_has_no_pruned_time`.

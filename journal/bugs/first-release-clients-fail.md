@@ -1,4 +1,4 @@
-# Clients of `772eec4` fail on newer histories (open)
+# Clients of `772eec4` fail on newer histories (that release is unsupported)
 
 - **Found** as a documented limit, and reproduced by a model tester: `history` and `statement` fail after a sponsored payment, and `transfer` reports an applied payment as unresolved after a validator change.
 - **Cause.** That client decodes every record's transaction with its own decoder, and checks every confirmation against the genesis validators.
@@ -7,3 +7,5 @@
 - **Test.** `known_issue_a_client_without_validator_sets_fails_after_a_change` checks a real proof as that release does. The decoder has none: recorded bytes would only be compared with a copy of released code.
 
 That release is no longer supported, and the test is deleted.
+
+**Later.** Commit 6d3710f2 ("Require the catalog proof in every command that signs") ended the expected failure `known_issue_a_client_without_validator_sets_fails_after_a_change`.

@@ -12,3 +12,5 @@ A validator could still omit a deposit, and one made during the command was froz
 **Not fixed.** No instruction changes both an account and a seat, or seats of two markets, and a leader may put any transaction between two others. So no client can make a freeze atomic; that needs a new instruction, and a new rules version.
 
 **Tests.** `freezes.rs` in the commands' tests. With the previous binary, `omitted_deposit_is_frozen_and_a_market_without_one_is_no_error` left the deposit unfrozen. Open: `known_issue_a_freeze_is_not_atomic`.
+
+**Later.** Commit b2e7d89f ("Add trade nonces, freeze_wallet and client fields in rules version 5") ended the expected failure `known_issue_a_freeze_is_not_atomic`.

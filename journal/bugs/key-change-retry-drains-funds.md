@@ -26,3 +26,5 @@ The rule would be an instruction that names the key to revoke, and fails for any
 A program that drops `execute_instruction` and keeps using that `Wallet` completes the revocation, with its `noop`s.
 
 **Tests.** `trade_keys.rs` in the commands' tests and `python/tests/test_trade_keys.py`. The new cases fail with the previous binary and the previous Python client.
+
+**Later.** Commit b2e7d89f ("Add trade nonces, freeze_wallet and client fields in rules version 5") ended the expected failure `known_issue_abandoned_revocation_keeps_a_later_trade_key`.

@@ -11,3 +11,5 @@
 - **Tests.** `forged_keys_and_guardians_link_no_wallet`, which linked the wallet before the fix, `wallet_is_neither_linked_nor_found_from_two_states` and `replayed_state_of_a_wallet_is_compared_with_a_second_validator`, which fail on the first version, and `known_issue_the_only_listed_validator_hides_a_guardian`.
 
 [A later design](../understood-input.md) closed the open case.
+
+**Later.** Commit 4d5353d9 ("Refuse an unproven answer of one node without --trust-node") ended the expected failure `known_issue_the_only_listed_validator_hides_a_guardian`.

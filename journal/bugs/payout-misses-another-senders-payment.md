@@ -27,3 +27,5 @@ Any listed node, not only the active one, can stop a payout with an invented pay
 With the previous binary, each payout succeeded. Open: `known_issue_only_answering_node_hides_another_senders_settlement` and `known_issue_only_answering_node_hides_a_hold_that_precedes_the_search`.
 
 [A later design](../understood-input.md) closed the open case.
+
+**Later.** Commit 4d5353d9 ("Refuse an unproven answer of one node without --trust-node") ended the expected failures `known_issue_only_answering_node_hides_another_senders_settlement`, `known_issue_only_answering_node_hides_a_hold_that_precedes_the_search`.

@@ -36,3 +36,5 @@ Each restart of all validators begins a new count, because a start cannot tell a
 **Tests,** with their failures on the earlier code: `recurring_outages_prolong_a_suspension_by_a_bounded_number_of_blocks` (258 blocks), `a_long_outage_among_recurring_ones_misdates_no_payment_by_its_length` (an hour)
 and `a_short_gap_misdates_no_payment_by_more_than_clocks_may_differ` (2,051 ms).
 The seeded chains spent most of their time on computing the same median for each validator. Sharing it lowered one test's CPU time from 14.4 to 15.1 s to 9.7 to 11.2 s, in three runs each.
+
+**Later.** Commit cec63b17 ("Date blocks by header timestamps that the ACK quorum checks") ended the expected failures `known_issue_a_short_gap_misdates_a_payment_in_an_overlay`, `known_issue_short_pauses_accumulate_in_block_times`, `known_issue_long_recurring_pauses_misdate_a_payment_by_over_10_s`, `known_issue_recurring_restarts_of_all_validators_keep_blocks_empty`.

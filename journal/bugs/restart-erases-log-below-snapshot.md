@@ -15,3 +15,5 @@
 **Open.** A start does not recover the salt, and neither does the procedure if no history row refers to the segment. The blocks in the destroyed sector stay lost, so without a snapshot above them or another export, the later ones are still given up.
 
 **Tests.** `a_log_that_ends_below_its_snapshot_keeps_its_blocks`, which fails without the second read, `a_destroyed_first_sector_loses_no_block_above_the_snapshot` and `a_batch_in_the_payload_of_a_damaged_record_is_not_selected`. `known_issue_a_damaged_header_and_first_batch_hide_the_whole_segment` shows the case without a history. `a_later_restart_deletes_the_history_that_an_earlier_one_abandoned` needs an unreadable segment, and now destroys every batch frame.
+
+**Later.** Commit 3908ad77 ("Harden, test and document the disaster recovery") ended the expected failure `known_issue_a_damaged_header_and_first_batch_hide_the_whole_segment`.

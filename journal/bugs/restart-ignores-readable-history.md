@@ -15,3 +15,5 @@
 **Open.** The hole remains if several bytes of the record changed, or if the damage is in the batch's frame or in a confirmation or signer state of the same batch. The refusal and the manual ask for a backup of the directory, and the truncation needs an explicit slot.
 
 **Tests.** `one_changed_byte_outside_the_payload_of_a_proposal_loses_no_block`, whose first case was the expected failure before the fix, and `every_change_of_one_byte_before_the_payload_is_located`. `known_issue_a_restart_does_not_fill_a_log_hole_from_the_history` now changes two bytes, the truncation test changes whole block ids, and `damage_log` also changes the batch's frame, so that their damage stays uncorrectable.
+
+**Later.** Commit 44ff3f45 ("Delete the restart procedure that kept the chain id") ended the expected failure `known_issue_a_restart_does_not_fill_a_log_hole_from_the_history`.

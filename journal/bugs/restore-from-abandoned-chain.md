@@ -10,3 +10,5 @@
   Only an archive that ran after the restart can tell, and it has halted.
 - **Test.** `a_restore_refuses_an_archive_that_has_halted_on_an_abandoned_chain`. With the earlier binary, the restore succeeded.
   `known_issue_a_restore_accepts_an_archive_that_has_seen_only_the_abandoned_chain` shows what remains.
+
+**Later.** Commit d798d07c ("Recover from any disaster through a successor chain") ended the expected failure `known_issue_a_restore_accepts_an_archive_that_has_seen_only_the_abandoned_chain`.

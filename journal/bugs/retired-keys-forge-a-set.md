@@ -13,3 +13,5 @@
   `known_issue_retired_keys_forge_a_set_below_the_trusted_set` shows, without processes, that the start of a validator or an archive stores a forged set below the trusted one, and then rejects genuine confirmations.
 - **No small fix exists for that.** A set's hash does not cover its predecessor, and that format is released, so the proofs cannot tell the two histories apart. Waiting until all peers agree would let one peer stop every start, and peers have no stake by which to weigh them before the sets are known.
   A fix has to take the earlier sets from executed blocks that parent hashes link to the trusted set, which changes how archives and backfills verify.
+
+**Later.** Commit 29957fd9 ("Store only history that hashes link to a trusted result") ended the expected failures `known_issue_retired_keys_give_a_forged_set_without_a_trusted_set`, `known_issue_retired_keys_forge_a_set_below_the_trusted_set`.

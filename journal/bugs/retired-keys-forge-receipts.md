@@ -16,3 +16,5 @@ Comparing only the result at the top of a gap would notice the forgery after the
 By reading, such a result also halts an archive that follows the validators' anchor, when its executors disagree with it.
 
 **Test.** `a_backfill_stores_no_result_that_only_retired_keys_have_confirmed`, which stores the forged results if headers are followed. The archive's repair has no test with a forgery.
+
+**Later.** Commit 29957fd9 ("Store only history that hashes link to a trusted result") ended the expected failure `known_issue_retired_keys_forge_history_below_a_block_that_no_holder_has`.

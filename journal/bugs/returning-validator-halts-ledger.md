@@ -23,3 +23,5 @@ So can a correct validator whose process was only paused during the procedure, b
 `a_validator_halts_if_the_signers_of_its_certificate_are_in_earlier_windows`, `after_a_restart_a_distant_certificate_in_a_reply_needs_over_one_third`, `a_pending_plan_ignores_the_abandoned_blocks_that_a_peer_serves`,
 and the seeded `a_peer_with_an_abandoned_chain_changes_no_finalized_block`.
 `known_issue_a_higher_abandoned_certificate_halts_the_other_validators` shows what remains, and `clear_halt_and_a_second_restart_keep_the_payments_after_a_chain_conflict` its remedy.
+
+**Later.** Commit 44ff3f45 ("Delete the restart procedure that kept the chain id") ended the expected failure `known_issue_a_higher_abandoned_certificate_halts_the_other_validators`.

@@ -29,3 +29,5 @@ The other restarts (an abandoned set, a new id) and the exit of a removed valida
 `known_issue_a_snapshot_skips_the_logged_blocks_above_an_unfilled_hole` shows the limit.
 `a_snapshot_waits_for_the_logged_blocks_above_a_filled_hole` tests the height that a snapshot waits for, and fails without either of its two rules. The wait itself has no test, because it races with the peer that fills the hole. To see it, stop a validator at height 15,000, damage its log near height 400, delete its history, and start it when its peers have a snapshot at 30,000.
 It now stores all 15,000 blocks first. Three versions of a test with 4,000 logged blocks and one peer passed without the fix too, so I dropped them.
+
+**Later.** Commit 29957fd9 ("Store only history that hashes link to a trusted result") ended the expected failure `known_issue_a_snapshot_skips_the_logged_blocks_above_an_unfilled_hole`.

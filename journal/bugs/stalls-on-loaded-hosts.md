@@ -23,3 +23,5 @@ Two later fixes remove causes of such stalls, but nothing ties them to these run
 - The stalls of 18, 10 and 6.6 s and the gaps left no log, and did not recur with counters. There is no queue or event to count.
 - The two mechanisms that imitate them are in the kernel: busy processes take the cores of workers at nice 10, and another file's dirty pages delay the log's `fdatasync`. The validator's work is the same with and without them, so only a clock shows them, and the simulator has no host scheduler. A test of the nice value would only repeat a chosen setting.
 - A restart's time is its state's size and its missed blocks over the machine's speed. No count of either is too high.
+
+**Later.** Commit 8b3acf24 ("Make serving follow changes, and add a postings feed") ended the expected failure `known_issue_a_heavy_client_with_many_connections_stays_on_the_runtime`.

@@ -1,4 +1,4 @@
-# One start defeats the repair of a changed log byte (open)
+# One start defeats the repair of a changed log byte (`recover export` is deleted)
 
 - **Found by** a model tester of that repair.
 - **Symptom.** One bit changes in a proposal's record of the only surviving log, and the validator starts once before `recover export`. The export corrects nothing, and the remedies gave up 50 to 175 finalized payments. Without the start, none is lost.

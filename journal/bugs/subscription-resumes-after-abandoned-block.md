@@ -10,3 +10,5 @@
 - **Tests.** `subscription_ends_if_its_block_is_abandoned`, `cursor_without_a_block_id_is_checked_by_its_slot`, `cursor_above_a_validator_is_checked_when_that_reaches_it`, `printed_event_cursor_names_its_block` and `python/tests/test_cursors.py`. They fail in builds without the call of `check_cursor`.
 
 The served-answer check did not compare the new `blockId` at first, which `a_change_to_any_field_of_any_answer_is_reported` showed. It does now.
+
+**Later.** Commit 32df57ec ("Serve and resolve across a chain that a recovery has ended") ended the expected failure `known_issue_a_subscription_that_resumes_by_height_skips_a_payment`.

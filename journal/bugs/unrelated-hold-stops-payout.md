@@ -13,3 +13,5 @@
 **Tests.** `unrelated_live_hold_needs_no_nonce_before_the_search`, which the previous binary refuses. Open: `known_issue_only_answering_node_hides_a_hold_that_precedes_the_search`.
 
 [A later design](../understood-input.md) closed the open case.
+
+**Later.** Commit 4d5353d9 ("Refuse an unproven answer of one node without --trust-node") ended the expected failure `known_issue_only_answering_node_hides_a_hold_that_precedes_the_search`.
