@@ -2391,8 +2391,9 @@ class Checker:
                 (height, update),
                 (previous_height, expected),
             )
-        # A replay of accounts repeats its height while it searches the index.
-        min_height = previous_height + ((topic["type"], update["type"]) != ("accounts", "slot"))
+        # A replay of accounts repeats its height while it searches the index for the blocks below the request's.
+        may_repeat = (topic["type"], update["type"]) == ("accounts", "slot") and height + 1 < event["start_height"]
+        min_height = previous_height + (not may_repeat)
         self.expect_condition(
             "subscriptions",
             previous_height == params["previousHeight"]

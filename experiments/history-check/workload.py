@@ -961,6 +961,7 @@ class Workload:
             )
         while self.is_running:
             validator, socket, start_time = self.choose_node(), None, self.client.get_time()
+            start_heights = {}
             try:
                 socket = await asyncio.wait_for(
                     self.client.session.ws_connect(self.client.get_url(validator), max_msg_size=0), 1
@@ -996,6 +997,7 @@ class Workload:
                             name=f"{name}-{index}",
                             validator=validator,
                             start=start_time,
+                            start_height=start_heights.get(index, 0),
                             params=notification["params"],
                         )
                         heights[index] = notification["params"]["context"]["height"]
@@ -1013,6 +1015,8 @@ class Workload:
                             after_height=notification["result"]["context"]["height"],
                             expects_snapshot=True,
                         )
+                    else:
+                        start_heights[notification["id"]] = notification["result"]["context"]["height"]
             except TimeoutError:
                 if socket:
                     self.client.record_event(

@@ -37,8 +37,11 @@ pub fn check_subscription_continuity(observations: &Observations, _: &Replay<'_>
             let is_in_order = match method.topic {
                 _ if expects_snapshot => update.is_snapshot(),
                 Topic::Slots | Topic::Blocks => context.height.checked_sub(1) == Some(*previous_height),
-                // A replay repeats its height while it searches the index.
-                Topic::Accounts { .. } if method.after_height.is_some() && *update == Update::Slot => {
+                // A replay repeats its height while it searches the index for the blocks below the request's.
+                Topic::Accounts { .. }
+                    if *update == Update::Slot
+                        && socket.context.is_some_and(|start| context.height + 1 < start.height) =>
+                {
                     context.height >= *previous_height
                 }
                 _ => context.height > *previous_height,
