@@ -1,16 +1,18 @@
 """The manual's commands and programs behind a private gateway that prunes, with tokens that expire."""
 
 import asyncio
+import contextlib
 import json
 import re
 import subprocess
 import sys
 import time
+import tomllib
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
-from conftest import PROGRAM, REPOSITORY, Cluster, run_cluster
+from conftest import PROGRAM, REPOSITORY, Cluster, reserve_ports, run_cluster
 from test_cluster import require_applied
 from test_faults import BOB_ACME, BOB_USD
 from test_private_commands import Shell
@@ -29,6 +31,7 @@ TUNING = [
     'history_store={location="../history-store",is_writer=true}',
 ]
 HISTORY_COMMAND = re.compile(r"history|statement|export|hold capture|order events|payout .* --dry-run")
+FEED_VERSION, FEED_SYNC_TAG, BINARY_FRAME = 1, 2, 0x82
 CLIENT_OPTIONS = ClientOptions(trusts_node=True, retry_timeout=120)
 
 
@@ -194,3 +197,58 @@ async def test_failed_payment_is_found_by_its_reference_only_on_request(
             ]
             record_counts[name] = [len(page.value.items) for page in pages]
     assert record_counts == {"alice": [0, 1], "bob": [0, 0]}
+
+
+async def test_new_gateway_installs_a_snapshot_although_each_feed_connection_ends(cluster: Cluster) -> None:
+    """A node closes a feed when its token expires. This proxy closes each at its second sync request."""
+    original_config = (cluster.directory / "gateway-0/config.toml").read_text()
+    (validator_address,) = tomllib.loads(original_config)["validator_addresses"]
+    sync_request_prefix = bytes([FEED_VERSION, FEED_SYNC_TAG])
+
+    async def relay_bytes(
+        reader: asyncio.StreamReader, writer: asyncio.StreamWriter, is_client: bool
+    ) -> None:
+        request_count = 0
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            while data := await reader.read(1 << 16):
+                # A short binary frame has 2 bytes of header and 4 of mask.
+                if is_client and data[0] == BINARY_FRAME and data[1] & 0x7F < 126:
+                    prefix = bytes(left ^ right for left, right in zip(data[2:4], data[6:8], strict=True))
+                    request_count += prefix == sync_request_prefix
+                if request_count == 2:
+                    return
+                writer.write(data)
+                await writer.drain()
+
+    async def relay_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        node_reader, node_writer = await asyncio.open_connection(*validator_address.split(":"))
+        await asyncio.gather(relay_bytes(reader, node_writer, True), relay_bytes(node_reader, writer, False))
+
+    wait_for_pruning(cluster)
+    async with await asyncio.start_server(relay_connection, "127.0.0.1", 0) as proxy:
+        with reserve_ports() as port:
+            settings = {
+                "genesis_file": "genesis.json",
+                "genesis_snapshot_file": "genesis.snapshot",
+                "data_directory": "new-gateway",
+                "rpc_listen": f"127.0.0.1:{port}",
+                "monitoring_listen": f"127.0.0.1:{port + 1}",
+                "validator_addresses": [f"127.0.0.1:{proxy.sockets[0].getsockname()[1]}"],
+                "tuning.core_count": 2,
+            }
+            config_path = cluster.directory / "new-gateway.toml"
+            config_path.write_text(
+                "".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items())
+            )
+            key_option = f"--access-key={cluster.directory}/validator-0/key.json"
+            gateway = await asyncio.create_subprocess_exec(
+                PROGRAM, "gateway", f"--config={config_path}", key_option, stderr=subprocess.PIPE
+            )
+            try:
+                assert gateway.stderr
+                async with asyncio.timeout(TIMEOUT_SECONDS):
+                    while b"to load the snapshot" not in (line := await gateway.stderr.readline()):
+                        assert line, "the gateway has exited"
+            finally:
+                gateway.kill()
+                await gateway.wait()

@@ -1,5 +1,6 @@
 //! Runs the sync engine over feed connections, so that a gateway installs snapshots and backfills like a validator.
 
+use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,7 +10,7 @@ use mesa_crypto::SetHistory;
 use mesa_node::RestartRequired;
 use mesa_node::feed::protocol::{FeedMessage, FeedRequest};
 use mesa_storage::{ChainStore, DataDirectory, ReadLevel};
-use mesa_sync::protocol::Reply;
+use mesa_sync::protocol::{Reply, Request};
 use mesa_sync::{HostStatus, Input, Output, ReplayFilter, StoreHost, SyncConfig, SyncEngine, SyncNode};
 use mesa_types::{Genesis, Slot, ValidatorId};
 use tokio::runtime::Handle;
@@ -19,7 +20,7 @@ use crate::GatewayConfig;
 use crate::dispute::Dispute;
 use crate::follower::record_conflict;
 use crate::freshness::Freshness;
-use crate::link::start_verified_links;
+use crate::link::{Link, start_verified_links};
 use crate::sets::StoredSets;
 use crate::trusted_tip::TipFinder;
 
@@ -27,6 +28,42 @@ use crate::trusted_tip::TipFinder;
 const OWN_ID: ValidatorId = ValidatorId(u16::MAX);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const LAG_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The engine awaits fewer replies from one peer, so older requests have timed out.
+const MAX_OPEN_REQUESTS: usize = 16;
+
+/// A link that repeats its open requests if a working connection ends, as it does when its token expires.
+struct SyncLink {
+    link: Link,
+    open_requests: VecDeque<Request>,
+    has_connection_replied: bool,
+}
+
+impl SyncLink {
+    fn send_request(&mut self, request: Request) {
+        self.open_requests.drain(..(self.open_requests.len() + 1).saturating_sub(MAX_OPEN_REQUESTS));
+        self.open_requests.push_back(request.clone());
+        self.link.send_request(FeedRequest::Sync(request));
+    }
+
+    /// Returns the reply for the engine. `message` is `None` if the connection has ended.
+    fn handle_event(&mut self, message: Option<FeedMessage>) -> Option<Reply> {
+        match message {
+            Some(FeedMessage::Sync(reply)) => {
+                self.open_requests.retain(|request| request.id != reply.id);
+                self.has_connection_replied = true;
+                Some(reply)
+            }
+            None if std::mem::take(&mut self.has_connection_replied) => {
+                self.open_requests
+                    .iter()
+                    .for_each(|request| self.link.send_request(FeedRequest::Sync(request.clone())));
+                None
+            }
+            // The engine then need not wait for a node that is down.
+            _ => Some(Reply { id: std::mem::take(&mut self.open_requests).back()?.id, chunk: None }),
+        }
+    }
+}
 
 pub(crate) struct StateSync {
     pub config: GatewayConfig,
@@ -58,17 +95,17 @@ impl StateSync {
         };
         let host = StoreHost::new(&self.store, &self.directory, &*self);
         let (mut engine, start_time) = (SyncEngine::new(config, &host), Instant::now());
-        let mut last_request_ids = vec![0; links.len()];
+        let build_link =
+            |link| SyncLink { link, open_requests: VecDeque::new(), has_connection_replied: false };
+        let mut links = Vec::from_iter(links.into_iter().map(build_link));
         loop {
             let input = runtime.block_on(async {
                 tokio::select! {
                     biased;
                     result = &mut lag_task => Err(result?),
-                    Some((index, message)) = events.recv() => Ok(Input::Reply(peers[index], match message {
-                        Some(FeedMessage::Sync(reply)) => reply,
-                        // The engine then need not wait for a node that is down.
-                        _ => Reply { id: last_request_ids[index], chunk: None },
-                    })),
+                    Some((index, message)) = events.recv() => {
+                        Ok(links[index].handle_event(message).map_or(Input::Tick, |reply| Input::Reply(peers[index], reply)))
+                    }
                     () = lag.notified() => Ok(Input::Lag),
                     () = tokio::time::sleep_until((start_time + engine.get_next_deadline()).into()) => Ok(Input::Tick),
                 }
@@ -78,8 +115,7 @@ impl StateSync {
                 match output {
                     Output::Request(peer, request) => {
                         if let Some(index) = peers.iter().position(|listed| *listed == peer) {
-                            last_request_ids[index] = request.id;
-                            links[index].send_request(FeedRequest::Sync(request));
+                            links[index].send_request(request);
                         }
                     }
                     Output::Halt(conflict) => {
