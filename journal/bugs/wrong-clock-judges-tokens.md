@@ -9,6 +9,10 @@
 **Fix.** The node also measures the offset of each confirmed block's time. An offset of over 5 s that stays within 1 s for 2 s gives a second clock. Challenges and open connections use the later clock, and a token that has expired by only one gets a retryable error.
 Block time alone was not built: it stands still in a stall and on a sealed archive. Neither was the later of both without the test of steadiness: after a quorum has dated a block in the future, clients would refuse every challenge until that date.
 
+**The same mistake on an open connection,** found by a model tester with the history check. Its calls still got `unauthorized` once the later clock had passed a token. They now get `catching_up`, and the node closes the connection. Without that, no client would renew its tokens until the earlier clock had passed them too.
+
+**Without new blocks, no fix exists.** Take a node that has no peer, and a token that expires at time T. In one run the time is T − 1 h, and the clock is 2 h ahead. In another the time is T + 1 h, and the clock is right. The disk, the clock and the request are equal, but the token is valid in only one, so the node is wrong in one. A clock that is behind gives the same pair. The last block's time is only a lower bound, which both runs satisfy. Answering `catching_up` whenever the verdict depends on the clock would leave a sealed archive with no token that it accepts. A stalled validator that still has peers could ask for their clocks, which was not built.
+
 **Cost.** A node trusts its clock until it has confirmed blocks for 2 s, and a sealed archive always does.
 
-**Tests.** `node_with_a_wrong_clock_accepts_no_expired_token_and_calls_no_valid_one_invalid` and `only_a_steady_offset_counts_and_it_ends_with_the_first_agreeing_block`.
+**Tests.** `node_with_a_wrong_clock_accepts_no_expired_token_and_calls_no_valid_one_invalid` and `only_a_steady_offset_counts_and_it_ends_with_the_first_agreeing_block`. `test_known_issue_node_without_new_blocks_judges_tokens_by_its_wrong_clock` is expected to fail.

@@ -42,6 +42,14 @@ pub fn read_token_clock() -> u64 {
     get_current_timestamp()
 }
 
+/// Returns the retryable error of a node by only one of whose clocks a token's `expiry_time` has passed.
+pub fn build_clock_error(expiry_time: u64, offset_seconds: u64) -> RpcError {
+    let message = format!(
+        "this node cannot judge the token's exp {expiry_time}, because its clock differs from the block times by {offset_seconds} s"
+    );
+    RpcError::new(ErrorCode::CatchingUp, message)
+}
+
 impl TokenClaims {
     /// Returns the token. `seed` is that of `self.key`.
     pub fn sign_token(&self, seed: &[u8; 32]) -> String {
@@ -89,11 +97,7 @@ impl TokenClaims {
             return Err(build_error(format!("it expired at Unix time {actual}")));
         }
         if actual <= latest_time {
-            let message = format!(
-                "this node cannot judge the token's exp {actual}, because its clock differs from the block times by {} s",
-                latest_time - earliest_time
-            );
-            return Err(RpcError::new(ErrorCode::CatchingUp, message));
+            return Err(build_clock_error(actual, latest_time - earliest_time));
         }
         Ok(claims)
     }

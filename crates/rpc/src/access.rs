@@ -10,7 +10,7 @@ use std::net::IpAddr;
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, header};
 use mesa_api::limits::{MAX_CALL_TOKENS, MAX_CONNECTION_TOKENS};
-use mesa_api::{Challenge, ErrorCode, RpcError, TokenClaims};
+use mesa_api::{Challenge, ErrorCode, RpcError, TokenClaims, build_clock_error};
 use mesa_storage::{ReadLevel, StateView};
 use mesa_types::PublicKey;
 
@@ -102,7 +102,14 @@ impl Backend {
         if audience == Audience::Anyone || !credentials.needs_token {
             return Ok(());
         }
-        if self.token_clock.read_time() >= credentials.expiry_time {
+        let (earliest_time, latest_time) = self.token_clock.read_bounds();
+        if latest_time >= credentials.expiry_time {
+            if earliest_time < credentials.expiry_time {
+                let error = build_clock_error(credentials.expiry_time, latest_time - earliest_time);
+                // Only `unauthorized` or a new connection makes a client renew its tokens.
+                client.eviction.set(error.clone()).ok();
+                return Err(error);
+            }
             let message = match credentials.keys.is_empty() {
                 true => format!("this node is private, and {subject} needs an access token"),
                 false => {

@@ -103,7 +103,7 @@ pub(crate) fn start_small_read(
             let barrier = backend.check_chain_end(&method, options).and(barrier);
             let read = || {
                 barrier?;
-                backend.apply_rule(&responder.client, |viewer| method.check_request(viewer))?;
+                backend.check_request(&responder.client, &method)?;
                 read_state(backend, method, options.commitment)
             };
             responder.encode_read::<M>(backend, None, read)
@@ -143,11 +143,11 @@ impl Route<'_> {
         };
         self.backend.check_chain_end(&method, options)?;
         self.backend.wait_until_readable(M::is_immutable(&method), options).await?;
-        self.backend.apply_rule(&self.responder.client, |viewer| method.check_request(viewer))?;
         if let Some((height, _)) = self.backend.parse_cursor(method.get_history_cursor())? {
             let height = height.min(method.get_max_height().unwrap_or(u64::MAX));
             self.backend.wait_for_cursor(options.commitment, height).await?;
         }
+        self.backend.check_request(&self.responder.client, &method)?;
         Ok((method, options.commitment))
     }
 

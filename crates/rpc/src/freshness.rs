@@ -20,6 +20,7 @@ use self::tests::clock_gettime;
 use crate::Unavailable;
 use crate::access::rules::AccessRule;
 use crate::backend::{Backend, RpcResult};
+use crate::client::ClientConnection;
 
 /// The pause between two attempts of a verification.
 const RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -248,8 +249,22 @@ impl Backend {
                     .contains(&M::NAME) => {}
             _ => return result,
         }
+        self.build_stale_error(cause).map_or(result, Err)
+    }
+
+    /// Runs the access rule for the request `method`. A stale validator may lack the key or the account that permits it.
+    pub fn check_request<M: ReadSemantics>(&self, client: &ClientConnection, method: &M) -> RpcResult<()> {
+        self.apply_rule(client, |viewer| method.check_request(viewer)).map_err(|error| {
+            self.get_staleness()
+                .and_then(|staleness| self.build_stale_error(staleness.cause))
+                .unwrap_or(error)
+        })
+    }
+
+    /// Returns the retryable error that replaces an absence, unless the state is final.
+    fn build_stale_error(&self, cause: StaleCause) -> Option<RpcError> {
         let (name, state) = match cause {
-            StaleCause::Ended => return result,
+            StaleCause::Ended => return None,
             StaleCause::Halted => (ErrorCode::Halted, "halted"),
             StaleCause::Behind => (ErrorCode::CatchingUp, "catching up"),
             StaleCause::Stalled | StaleCause::Unknown => {
@@ -261,7 +276,7 @@ impl Backend {
             "the validator is {state}, so it cannot tell whether this exists after slot {slot}; retry, or ask \
              another validator"
         );
-        Err(RpcError::new(name, message))
+        Some(RpcError::new(name, message))
     }
 
     /// Waits until the store reflects every slot that was finalized anywhere before the first poll.

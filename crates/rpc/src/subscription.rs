@@ -82,8 +82,19 @@ impl Subscription {
         if backend.get_staleness().is_some() {
             backend.wait_for_barrier().await?;
         }
-        check_topic(backend, client, &request.topic)?;
-        check_cursor(backend, request.after_height.unwrap_or(0), request.after_chain_id).await?;
+        let (access, after_height) =
+            (check_topic(backend, client, &request.topic), request.after_height.unwrap_or(0));
+        let is_forbidden = access.as_ref().is_err_and(|error| error.get_name() == ErrorCode::Forbidden);
+        if !is_forbidden {
+            access?;
+        }
+        check_cursor(backend, after_height, request.after_chain_id).await?;
+        if is_forbidden {
+            // This node may lag behind the one at which the client got its key or its account.
+            backend.wait_for_barrier().await?;
+            backend.wait_for_cursor(Commitment::Confirmed, after_height).await?;
+            check_topic(backend, client, &request.topic)?;
+        }
         let commitment = request.commitment;
         let level = to_level(commitment);
         let job_client = client.clone();

@@ -188,7 +188,12 @@ pub(crate) fn restrict_update(
     backend.apply_rule(client, |viewer| {
         match update {
             Update::Transactions { transactions } => {
-                transactions.iter_mut().try_for_each(|record| viewer.restrict_record(record))?
+                for record in transactions {
+                    if let Topic::Accounts { accounts } = topic {
+                        viewer.check_event_accounts(record, accounts)?;
+                    }
+                    viewer.restrict_record(record)?;
+                }
             }
             Update::Trades { trades } => trades.iter_mut().for_each(|trade| viewer.restrict_trade(trade)),
             Update::Block(block) => hide_result_hashes(block),

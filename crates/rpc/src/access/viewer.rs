@@ -23,6 +23,20 @@ pub(super) fn require_access(
     if is_allowed { Ok(()) } else { Err(build_forbidden_error(subject, holders)) }
 }
 
+/// Like [`mesa_api::list_event_accounts`].
+fn iter_accounts(event: &EventInfo) -> impl Iterator<Item = AccountId> {
+    use EventInfo::*;
+    let accounts = match *event {
+        Fee(change) | Debit(change) | Credit(change) => [Some(change.account), None],
+        AccountOpened { account, .. } | AccountFrozen { account, .. } => [Some(account), None],
+        HoldPlaced { from, to, .. } | HoldChanged { from, to, .. } | HoldClosed { from, to, .. } => {
+            [Some(from), Some(to)]
+        }
+        _ => [None, None],
+    };
+    accounts.into_iter().flatten()
+}
+
 impl<'a> Viewer<'a> {
     pub(super) fn new(credentials: &'a Credentials, state: StateView<'a>) -> Self {
         Self { credentials, state }
@@ -76,14 +90,30 @@ impl<'a> Viewer<'a> {
         }
     }
 
+    /// Fails unless the client may see each of the sorted `accounts` that `record` concerns. The events of another
+    /// one would be hidden, although the client can be a party through a second wallet.
+    pub(super) fn check_event_accounts(
+        &self,
+        record: &TransactionRecord,
+        accounts: &[AccountId],
+    ) -> RpcResult<()> {
+        let event_accounts = record.receipt.events.iter().flat_map(iter_accounts);
+        event_accounts
+            .filter(|id| accounts.binary_search(id).is_ok())
+            .try_for_each(|id| self.check_account(id))
+    }
+
     fn is_own_event(&self, event: &EventInfo) -> bool {
         use EventInfo::*;
         match *event {
-            Fee(change) | Debit(change) | Credit(change) => self.can_see_account(change.account),
-            AccountOpened { account, .. } | AccountFrozen { account, .. } => self.can_see_account(account),
-            HoldPlaced { from, to, .. } | HoldChanged { from, to, .. } | HoldClosed { from, to, .. } => {
-                self.can_see_account(from) || self.can_see_account(to)
-            }
+            Fee(_)
+            | Debit(_)
+            | Credit(_)
+            | AccountOpened { .. }
+            | AccountFrozen { .. }
+            | HoldPlaced { .. }
+            | HoldChanged { .. }
+            | HoldClosed { .. } => iter_accounts(event).any(|account| self.can_see_account(account)),
             WalletOpened { wallet } | SeatFrozen { wallet, .. } | WalletRecovered { wallet } => {
                 self.can_see_wallet(wallet)
             }

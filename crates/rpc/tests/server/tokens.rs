@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures_util::SinkExt;
+use futures_util::{SinkExt, StreamExt};
 use mesa_api::methods::{GetBalance, GetWallet};
 use mesa_api::{Challenge, Commitment, ReadOptions, TokenClaims, Topic, Update, read_token_clock};
 use mesa_client::{Client, ClientError, ClientOptions, Wallet};
@@ -68,7 +68,7 @@ async fn later_key_is_presented_after_a_cancelled_authentication() {
         let mut socket = tokio_tungstenite::accept_async(stream).await.unwrap();
         let (mut upstream, mut sender) =
             (tokio_tungstenite::connect_async(url).await.unwrap().0, Some(sender));
-        while let Some(Ok(request)) = futures_util::StreamExt::next(&mut socket).await
+        while let Some(Ok(request)) = socket.next().await
             && request.is_text()
         {
             let is_authentication = request.to_text().unwrap().contains("authenticate");
@@ -229,6 +229,9 @@ async fn node_with_a_wrong_clock_accepts_no_expired_token_and_calls_no_valid_one
         };
         // With the first offset it has expired, and with the second it is valid.
         let expiry_time = read_token_clock().strict_add_signed(offset_seconds / 2);
+        let mut earlier_socket = open_socket(&fixture).await;
+        let token = sign_expiring_token(&fixture, &derive_key(OWNER), read_token_clock() + 3600);
+        call_method(&mut earlier_socket, "authenticate", json!({"tokens": [token]})).await;
         let confirm_blocks = async {
             for height in 1.. {
                 if present_token(expiry_time).await == "catching_up" {
@@ -243,8 +246,73 @@ async fn node_with_a_wrong_clock_accepts_no_expired_token_and_calls_no_valid_one
         };
         tokio::time::timeout(TEST_TIMEOUT, confirm_blocks).await.unwrap();
         assert_eq!(present_token(read_token_clock() - 8000).await, "unauthorized");
+        if offset_seconds > 0 {
+            let message = call_method(&mut earlier_socket, "getWallet", json!({"wallet": OWNER})).await;
+            let termination = message.get("params").unwrap_or(&message);
+            assert_eq!(get_error_name(termination), "catching_up", "{message}");
+            // A client renews its tokens only on a new connection, or after `unauthorized`.
+            let wait_for_closure = async { while let Some(Ok(_)) = earlier_socket.next().await {} };
+            tokio::time::timeout(TEST_TIMEOUT, wait_for_closure).await.unwrap();
+        }
         let client = connect_trusting_client(&fixture.server.address).await;
         client.add_access_key(&derive_key(OWNER), None).unwrap();
         assert_eq!(read_wallet_balance(&client, OWNER).await, INITIAL_BALANCE);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn subscription_ends_instead_of_omitting_the_credit_of_an_account_whose_key_is_replaced() {
+    let fixture = start_fixture(build_private_config()).await;
+    fixture.chain.controls.lock().rules_version = Some(5);
+    let mut socket = open_socket_as(&fixture, Some(PAYEE)).await;
+    call_method(&mut socket, "authenticate", json!({"tokens": [sign_token(&fixture, 2)]})).await;
+    let accounts = [AccountId(5), AccountId(2 * PAYEE + 1)];
+    let params = json!({"subscription": 1, "commitment": "confirmed", "topic": Topic::Accounts { accounts: accounts.into() }});
+    assert_eq!(get_error_name(&call_method(&mut socket, "subscribe", params).await), "");
+    let payments = accounts.map(|to| batch::Payment { to, amount: 1, reference: Reference::default() });
+    let batch = Instruction::TransferBatch {
+        from: AccountId(3),
+        payments: ShortList::try_from_iter(payments).unwrap(),
+    };
+    let rotation = Instruction::RotateKey { key: derive_key(77).get_public_key() };
+    fixture.chain.confirm_block(&[
+        fixture.sign_instruction(2, 0, rotation),
+        fixture.sign_instruction(OWNER, 0, batch),
+    ]);
+    let message = receive_json(&mut socket).await;
+    assert_eq!(get_error_name(&message["params"]), "forbidden", "{message}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lagging_node_does_not_forbid_a_key_that_it_has_not_seen() {
+    let (fixture, new_key) = (start_fixture(build_private_config()).await, derive_key(77));
+    fixture.confirm_empty_blocks(1);
+    let (mut socket, account) = (open_socket_as(&fixture, Some(77)).await, AccountId(2 * OWNER));
+    fixture.chain.controls.lock().unavailable = Some(mesa_rpc::Unavailable::CatchingUp);
+    for method in ["getBalance", "getHistory"] {
+        let response =
+            call_method(&mut socket, method, json!({"account": account, "minContextSlot": 0})).await;
+        assert_eq!(get_error_name(&response), "catching_up", "{response}");
+    }
+    fixture.chain.controls.lock().unavailable = None;
+    let topic = Topic::Accounts { accounts: vec![account] };
+    let params =
+        json!({"subscription": 1, "afterHeight": 2, "afterChainId": fixture.chain.chain_id, "topic": topic});
+    let (sender, mut barriers) = tokio::sync::mpsc::unbounded_channel();
+    fixture.chain.controls.lock().barriers = Some(sender);
+    let confirm_rotation = async {
+        barriers.recv().await.unwrap().send(()).unwrap();
+        let rotation = Instruction::RotateKey { key: new_key.get_public_key() };
+        // The barrier covers only finalized blocks, so the node must also wait for the cursor.
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        fixture.chain.confirm_block(&[fixture.sign_instruction(OWNER, 0, rotation)]);
+        loop {
+            barriers.recv().await.unwrap().send(()).ok();
+        }
+    };
+    let response = tokio::select! {
+        response = call_method(&mut socket, "subscribe", params) => response,
+        never = confirm_rotation => never,
+    };
+    assert_eq!(get_error_name(&response), "", "{response}");
 }
