@@ -18,7 +18,7 @@ export const EUR = 1;
 /** Of each demo wallet, in USD and in EUR. */
 export const INITIAL_BALANCE = 100_000_000n;
 export const runProgram = promisify(execFile);
-const PROGRAM = process.env.MESA_BINARY ?? join(REPOSITORY, "target/debug/mesa");
+export const PROGRAM = process.env.MESA_BINARY ?? join(REPOSITORY, "target/debug/mesa");
 const PORT_BLOCK_LENGTH = 32;
 
 interface ClusterInfo {

@@ -6,7 +6,7 @@ import { SigningKey } from "mesa-client";
 import { chromium } from "playwright-core";
 import { encodeInteger, encodeList } from "../src/encoding.js";
 import { authorizeTransaction, buildTransaction, computeId, encodeReference } from "../src/transactions.js";
-import { runProgram, startCluster } from "./cluster.js";
+import { PROGRAM, runProgram, startCluster } from "./cluster.js";
 
 const MARKUP = '<img src=x onerror="document.title=1">';
 const WALLET_NAMES = ["operator", "alice", "bob", "carol"];
@@ -19,7 +19,7 @@ const EXPIRY_SLOT = 100_000_000;
 const EXCESSIVE_AMOUNT = 9_999_999_900;
 const [BUY, SELL] = [0, 1];
 const [GTC, FOK] = [0, 3];
-/** Only a validator can sign an `approve_change`, which has no payee, amount or reference. */
+/** The commands send an `approve_change`, because it needs a validator's signature. */
 const TESTED_TAGS = [...Array(37).keys()].filter((tag) => tag !== 20);
 
 interface Receipt {
@@ -210,12 +210,49 @@ async function openStatusPage(context: TestContext) {
     }
   }
 
-  return { page, result, sentTags, sendInstruction, runLookup, readRows, checkFields, checkStatements };
+  /** Approves a change of the validator's stake at Bob's expense, and returns the receipt. */
+  async function approveChange() {
+    const runAdminCommand = (command: string) =>
+      runProgram(PROGRAM, ["admin", ...command.split(" ")], {
+        cwd: cluster.directory,
+        env: { ...process.env, MESA_RPC: cluster.validatorUrl, XDG_STATE_HOME: cluster.directory },
+      });
+    await runAdminCommand("propose-change change.json --stake 0=1500");
+    await runAdminCommand(
+      "approve-change change.json approval.json --validator-key mesa-data/validator-0/key.json",
+    );
+    await runAdminCommand("submit-approvals approval.json --key bob");
+    const params = { wallet: BOB, nonce: nonces[BOB] };
+    const request = { jsonrpc: "2.0", id: 0, method: "getTransactionByNonce", params };
+    const response = await fetch(cluster.validatorUrl, { method: "POST", body: JSON.stringify(request) });
+    return ((await response.json()) as { result: { value: { receipt: Receipt } } }).result.value.receipt;
+  }
+
+  return {
+    approveChange,
+    page,
+    result,
+    sentTags,
+    sendInstruction,
+    runLookup,
+    readRows,
+    checkFields,
+    checkStatements,
+  };
 }
 
 test("the status page shows each instruction as its receipt and the statements do", async (context) => {
-  const { page, result, sentTags, sendInstruction, runLookup, readRows, checkFields, checkStatements } =
-    await openStatusPage(context);
+  const {
+    approveChange,
+    page,
+    result,
+    sentTags,
+    sendInstruction,
+    runLookup,
+    readRows,
+    checkFields,
+    checkStatements,
+  } = await openStatusPage(context);
   const readLines = () => readRows("Payer", "Payee", "Amount", "Result", "Reference");
   const listPartyFields = (from: number, to: number, amount: string) => [
     `Payer: wallet ${Math.floor(from / 3)}, account ${from}: ${amount}`,
@@ -539,6 +576,12 @@ test("the status page shows each instruction as its receipt and the statements d
       [OPERATOR, encodeInstruction(18, key), "key rotation"],
     ];
     for (const step of steps) await checkApplied(...step);
+  });
+
+  await context.test("a validator change", async () => {
+    const receipt = await approveChange();
+    assert.equal(receipt.code, "applied");
+    await checkFields(receipt, ["Type: validator change", "Result: applied"]);
   });
 
   assert.deepEqual(sentTags, new Set(TESTED_TAGS));
