@@ -140,3 +140,17 @@ impl Context<'_> {
         trade_sequences.lock().update_sequence(wallet, |sequence| sequence.set_granted(is_granted));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each record costs one minimum fee, and a validator has several copies of it.
+    #[test]
+    #[should_panic(expected = "the full tables take")]
+    fn known_issue_full_wallet_and_account_tables_exceed_64_gib() {
+        let record_bytes = size_of::<Wallet>() + size_of::<Account>();
+        let table_gib = (MAX_TABLE_RECORDS as usize * record_bytes) >> 30;
+        assert!(table_gib <= 64, "the full tables take {table_gib} GiB");
+    }
+}

@@ -1,0 +1,16 @@
+# A listed node can reuse a client's token on other nodes
+
+**Found by** reading the manual's limits. It is open.
+
+**Symptom.** A node in a client's list gets its token, and can read that wallet on every other node until the token expires. A participant gains nothing, so this matters for a former one, or for a wrong address.
+
+**Cause.** A token names only the chain.
+
+**No fix exists without new configuration.** Let the client list the address of A, and let B be a correct node. In one deployment A is B's TLS proxy or load balancer, and B must answer what arrives through it. In another, A is hostile, and passes the same messages. The client and B see the same bytes in both, so any handshake that succeeds in the first gives A an authenticated connection in the second. This rules out a node's key or a nonce in the challenge, because A relays B's challenge. It also rules out checking `Host`, which A chooses.
+
+**What would work.** Either side needs a fact that it lacks today. Neither was built.
+
+- The client signs the host name that it has dialed, and every node has a list of its own names. One node without that list still accepts any token, and `mesa token` would need one call per name.
+- The client signs each request. A could then still read the answers that it relays, but ask for nothing else. That replaces bearer tokens, on which `curl` and released clients depend.
+
+**Test.** `test_known_issue_listed_node_reuses_a_token_on_another_node` is expected to fail.
