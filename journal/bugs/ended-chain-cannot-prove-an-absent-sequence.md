@@ -8,3 +8,5 @@
 A mark in the wallet's record needs a new rules version, and would not help a chain that has ended without it. A method that returns the whole table to participants is possible, and was not built.
 
 **Test.** `an_unsent_first_revocation_resolves_after_a_recovery` shows both cases.
+
+**Second reading.** A model tester agreed for proofs of the ended chain, and named two untried alternatives. The successor's `genesis.snapshot` has the whole table. And a sequence that the wallet opens on the successor, at an index beyond the old table's length, would prove the absence.
