@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use anyhow::Result;
 use mesa_consensus::Ack;
-use mesa_consensus::window::get_next_slot;
+use mesa_consensus::window::{get_next_slot, get_window};
 use mesa_types::{BlockId, Genesis, Slot};
 
 use crate::index::{Index, has_entries};
@@ -150,15 +150,31 @@ impl Comparison<'_> {
         Ok(*self.slots.start())
     }
 
+    /// Whether the chain, whose highest certificate is of `last_certified_slot`, has every block that was confirmed up to
+    /// `slot`. A timeout certificate for that window or a later one reports at least the slot of each such block (V1).
+    fn has_switched_past(&self, slot: Slot, last_certified_slot: Slot) -> Result<bool> {
+        for window in get_window(slot)..get_window(*self.slots.end()) {
+            if self.index.switch_slots.get(window)?.is_some_and(|high_slot| high_slot <= last_certified_slot)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Describes each claim that the chain gives up, or may give up.
     pub fn list_losses(&self, genesis: &Genesis) -> Result<Vec<String>> {
         let (mut losses, last_certified_slot) = (Vec::new(), self.find_last_certified_slot()?);
-        for Source { path, confirmed, certified, conflict, .. } in self.sources {
+        for Source { path, confirmed, certified, conflict, is_validator, .. } in self.sources {
             let path = path.display();
-            // An uncertified block of the chain does not supersede a certified one of the same or a lower slot.
+            // An archive stores a block only below a confirmation, so its claim implies one that may be of a later slot.
+            let may_be_unconfirmed =
+                *is_validator && confirmed.is_none_or(|(slot, _)| slot <= last_certified_slot);
+            // Only with a switch proof does an uncertified block of the chain supersede a certified one.
             if let Some((slot, block_id)) = certified
                 && *slot > last_certified_slot
                 && !self.index.is_on_chain(*block_id)?
+                && !(may_be_unconfirmed && self.has_switched_past(*slot, last_certified_slot)?)
             {
                 losses.push(format!("{path} shows that slot {slot} was certified"));
             }

@@ -75,6 +75,8 @@ struct Scanner<'a> {
     index: &'a Index,
     verifier: &'a EvidenceVerifier,
     source: Source,
+    /// The slot of the highest block in the source's log, if that is an archive's.
+    last_archived_slot: Option<Slot>,
 }
 
 pub(crate) fn scan_source(
@@ -88,6 +90,7 @@ pub(crate) fn scan_source(
         index,
         verifier,
         source: Source { path: path.to_owned(), incompleteness, ..Source::default() },
+        last_archived_slot: None,
     };
     scanner
         .read_directory(path, min_height)
@@ -151,7 +154,11 @@ impl Scanner<'_> {
             SalvagedItem::Confirmation(confirmation) => self.add_confirmation(confirmation)?,
             SalvagedItem::DamagedBytes(bytes) => find_proposals(index.chain_id, bytes)
                 .try_for_each(|proposal| self.add_damaged_proposal(proposal))?,
-            SalvagedItem::Row(position) => self.record_claim(position.slot, position.block_id, true),
+            SalvagedItem::Row(position) => {
+                // A sealed archive has rows for its unconfirmed blocks too. Its log shows which ones are confirmed.
+                let is_confirmed = Some(position.slot) > self.last_archived_slot;
+                self.record_claim(position.slot, position.block_id, is_confirmed)
+            }
             SalvagedItem::Block { header, result, payload, receipts } => {
                 self.add_header(&header)?;
                 payload.map_or(Ok(()), |payload| index.add_payload(&header, payload))?;
@@ -197,7 +204,9 @@ impl Scanner<'_> {
             proposal.block
         } else if let Ok(confirmed) = mesa_gateway::block_log::decode_block(chain_id, &bytes, None) {
             // The record of its confirmation may be damaged. A sealed archive also ends with unconfirmed blocks.
-            self.record_claim(confirmed.block.get_header().slot, confirmed.block.get_id(), false);
+            let slot = confirmed.block.get_header().slot;
+            self.record_claim(slot, confirmed.block.get_id(), false);
+            self.last_archived_slot = self.last_archived_slot.max(Some(slot));
             self.index.add_result(&confirmed.result)?;
             confirmed.block
         } else {

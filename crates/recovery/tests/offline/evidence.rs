@@ -16,16 +16,19 @@ use mesa_validator::Config;
 use crate::retirement::initialize_validator;
 use crate::support::*;
 
+fn convert_block(block: &TestBlock) -> ConfirmedBlock {
+    ConfirmedBlock {
+        block: block.proposal.block.clone(),
+        result: block.executed.result,
+        confirmation: block.confirmation.clone(),
+    }
+}
+
 /// Creates an archive's data directory. If `is_damaged`, one bit of its last confirmation has changed.
 fn write_archive_source(network: &Network, blocks: &[TestBlock], is_damaged: bool) -> PathBuf {
     let path = network.create_path();
     let (mut log, _) = open_log(&network.open_directory(&path), 0, mesa_gateway::Role::Archive).unwrap();
     log.mark_complete().unwrap();
-    let convert_block = |block: &TestBlock| ConfirmedBlock {
-        block: block.proposal.block.clone(),
-        result: block.executed.result,
-        confirmation: block.confirmation.clone(),
-    };
     log.append_blocks(&Vec::from_iter(blocks.iter().map(convert_block))).unwrap();
     let confirmation = borsh::to_vec(blocks.last().unwrap().confirmation.as_ref().unwrap()).unwrap();
     edit_file(&find_file(&path, ".segment"), |bytes| {
@@ -64,6 +67,58 @@ fn append_switching_block(network: &Network, confirmed: &[TestBlock]) -> Vec<Tes
 
 fn build_default_options(network: &Network, sources: &[&PathBuf]) -> RecoveryOptions {
     RecoveryOptions { unconfirmed_blocks: None, ..network.build_options(sources) }
+}
+
+/// Writes the rows that the sealed archive of `successor` has after its first start, and returns its data directory.
+fn finalize_sealed_archive(network: &Network, successor: &Path, chain: &[TestBlock]) -> PathBuf {
+    let path = successor.join("predecessor/data");
+    drop(network.write_history(&path, chain));
+    path
+}
+
+#[test]
+fn step_3_accepts_a_successor_whose_archive_has_finalized_the_opening_of_a_wallet() {
+    let network = Network::new(4);
+    let confirmed = network.extend_chain(&[], 9);
+    let (chain, _) = append_opening_block(&network, &confirmed);
+    let options = network.build_options(&[&network.write_source(&chain)]);
+    assert_tip(&options, &chain);
+    finalize_sealed_archive(&network, &options.output_directory, &chain);
+    let options = build_retirement_options(&options.output_directory);
+    network.retire_disk(&network.write_source(&confirmed), &options).unwrap();
+}
+
+#[test]
+fn the_unconfirmed_blocks_that_a_sealed_archive_has_finalized_are_no_confirmed_fork() {
+    let network = Network::new(4);
+    let common = network.extend_chain(&[], 9);
+    let (kept, confirmed) = (network.append_block(&common, true, |_| ()), network.extend_chain(&common, 3));
+    let options = network.build_options(&[&network.write_source(&kept)]);
+    assert_tip(&options, &kept);
+    let archive = finalize_sealed_archive(&network, &options.output_directory, &kept);
+    network.assert_recovers(&[&archive, &network.write_source(&confirmed)], &confirmed);
+}
+
+#[test]
+fn a_certified_block_that_a_switch_proof_excludes_is_no_loss() {
+    let network = Network::new(4);
+    let confirmed = network.extend_chain(&[], 9);
+    let certified = network.append_block(&confirmed, true, |_| ());
+    let voter =
+        network.write_source(&[&certified[..], &[network.append_certifying_block(&certified)]].concat());
+    let switched = append_switching_block(&network, &confirmed);
+    let leader = network.write_source(&switched);
+    let options = network.build_options(&[&voter, &leader]);
+    assert_tip(&options, &switched);
+    network.retire_disk(&voter, &build_retirement_options(&options.output_directory)).unwrap();
+
+    // An archive logs that block only below the confirmation of a descendant, which the timeout certificate does not exclude.
+    let archive = network.create_path();
+    let (mut log, _) = open_log(&network.open_directory(&archive), 0, mesa_gateway::Role::Archive).unwrap();
+    log.mark_complete().unwrap();
+    log.append_blocks(&Vec::from_iter(certified.iter().map(convert_block))).unwrap();
+    drop(log);
+    network.assert_loses(&[&voter, &leader, &archive], &switched, "slot 13 was certified");
 }
 
 #[test]

@@ -340,7 +340,7 @@ impl Network {
         let store = self.open_store(path);
         for block in chain {
             store.confirm_block(block.executed.clone()).unwrap();
-            store.record_confirmation(block.confirmation.as_ref().unwrap());
+            block.confirmation.iter().for_each(|confirmation| store.record_confirmation(confirmation));
             store.finalize_block(&block.get_id()).unwrap();
         }
         store.flush().unwrap();
