@@ -91,8 +91,15 @@ impl Seal {
             successor: self.successor,
             last_confirmed,
         });
-        if let Some(governance) = node.store.read_state(ReadLevel::Confirmed).get_governance() {
-            runtime.spawn(repair_set_proofs(sets, config, governance.set.clone()));
+        let last_set = node
+            .store
+            .read_state(ReadLevel::Confirmed)
+            .get_governance()
+            .map(|governance| governance.set.clone());
+        // Lost blocks have scheduled any later set. Its proof stays in the file, like those blocks in the log.
+        sets.history.replace_sets(&sets.history.copy_prefix(last_set.as_ref().map_or(0, |set| set.number)));
+        if let Some(last_set) = last_set {
+            runtime.spawn(repair_set_proofs(sets, config, last_set));
         }
         tracing::info!(height = self.tip.height, %successor_chain_id, "serving the ended chain");
         Ok(())

@@ -143,3 +143,21 @@ fn a_sealed_archive_reports_damaged_set_proofs_and_fetches_them_again() {
             && mesa_storage::read_set_proofs(&archive_path).unwrap().len() == 1
     });
 }
+
+#[test]
+fn a_sealed_archive_keeps_but_does_not_serve_the_proof_of_a_lost_set() {
+    let mut network = crate::successor_clients::start_validator();
+    let directory = crate::successor_clients::write_early_successor(&mut network, "next");
+    schedule_change(&network.cluster, "change", "--min-fee 2", &[0]);
+    let (data_path, archive_path) = (network.get_data_path(0), directory.join("predecessor/data"));
+    let read_proofs = |path| mesa_storage::read_set_proofs(path).unwrap();
+    network.cluster.wait_until_status(0, |_| !read_proofs(&data_path).is_empty()).unwrap();
+    network.cluster.kill_all().unwrap();
+    // An archive that followed the lost blocks has this file.
+    mesa_storage::write_set_proofs(&archive_path, &read_proofs(&data_path)).unwrap();
+    let port = PortReservation::reserve_ports(1).unwrap();
+    let archive = SealedArchive::start(&network, "next", &port, "");
+    let response = archive.send_request("getSetProofs", &json!({"firstNumber": 1}), None);
+    assert_eq!(response["result"]["value"], json!([]), "{response}");
+    assert_eq!(read_proofs(&archive_path).len(), 1);
+}
