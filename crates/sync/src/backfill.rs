@@ -21,8 +21,8 @@ use crate::peer_results::PeerResults;
 use crate::peer_selector::PeerSelector;
 use crate::protocol::{BlockBatch, MAX_BATCH_BLOCKS, Object, TARGET_BATCH_BYTES};
 use crate::{
-    ChainConflict, ChainVerifier, LocalChain, ReceiptCheck, TrustedResult, check_adjacent_blocks,
-    verify_batch,
+    ChainConflict, ChainVerifier, ConfirmationGap, LocalChain, ReceiptCheck, TrustedResult,
+    check_adjacent_blocks, verify_batch,
 };
 
 /// The limit on the download rate, which leaves the disk and the network room for the log and the votes.
@@ -59,6 +59,10 @@ struct Task {
     end_height: u64,
     /// The verified blocks, or none yet.
     blocks: Vec<StoredBlock>,
+    /// The peer that has sent `blocks`.
+    sender: Option<ValidatorId>,
+    /// The shortest batch that has exceeded the confirmation gap. It is stored if no peer sends a better one.
+    fallback_blocks: Option<Vec<StoredBlock>>,
     failed_peers: BTreeSet<ValidatorId>,
     denials: Denials,
     /// A peer has sent blocks that no results link to a trusted one.
@@ -82,6 +86,7 @@ pub(crate) struct Backfill {
     recent_durations: VecDeque<Duration>,
     progress: Progress,
     verifier: ChainVerifier,
+    confirmation_gap: ConfirmationGap,
     trusted_results: Vec<TrustedResult>,
 }
 
@@ -106,6 +111,7 @@ impl Backfill {
             recent_durations: VecDeque::new(),
             progress: Progress::default(),
             verifier: ChainVerifier::default(),
+            confirmation_gap: ConfirmationGap::default(),
             trusted_results,
         }
     }
@@ -140,8 +146,10 @@ impl Backfill {
             && let Some(first) = tasks.first_entry()
         {
             if peers.iter().all(|peer| first.get().failed_peers.contains(peer)) {
-                has_timed_out =
-                    self.skip_task(first.remove_entry(), target, &mut transfers, sets, peers).await;
+                if first.get().fallback_blocks.is_none() {
+                    has_timed_out =
+                        self.skip_task(first.remove_entry(), target, &mut transfers, sets, peers).await;
+                }
                 break;
             }
             catch_up_time = catch_up_time.or_else(detect_catch_up);
@@ -163,11 +171,17 @@ impl Backfill {
                 }
                 self.record_completion(&mut tasks, sets, completion, timeout);
             }
-            if let Err(conflict) = self.store_batches(&mut tasks, target)? {
+            if let Err(conflict) = self.store_batches(&mut tasks, target, timeout)? {
                 port.report_conflict(conflict);
                 return Ok(MAX_RETRY_DELAY);
             }
             port.update_time().await;
+        }
+        if let Some(blocks) = tasks.pop_first().and_then(|(_, task)| task.fallback_blocks)
+            && let Err(conflict) = self.store_batch(&blocks, target)?
+        {
+            port.report_conflict(conflict);
+            return Ok(MAX_RETRY_DELAY);
         }
         let end_time = port.get_time();
         for (peer, transfer) in &transfers.active {
@@ -191,21 +205,49 @@ impl Backfill {
         }
     }
 
-    /// Stores and removes the first `tasks` that have their blocks. It stops at a conflict with the stored chain.
+    /// Stores and removes the first `tasks` that have their blocks. It stops at a conflict with the stored chain, and
+    /// at a batch that exceeds the confirmation gap, whose sender then counts as failed after `timeout`.
     fn store_batches(
         &mut self,
         tasks: &mut Tasks,
         target: &impl BackfillTarget,
+        timeout: Duration,
     ) -> anyhow::Result<Result<(), ChainConflict>> {
-        while let Some(first) = tasks.first_entry().filter(|first| !first.get().blocks.is_empty()) {
-            let blocks = first.remove().blocks;
-            if let Err(conflict) = check_adjacent_blocks(target.get_chain(), &blocks) {
+        while let Some(mut first) = tasks.first_entry()
+            && let Some(sender) = first.get_mut().sender.take()
+        {
+            let (first_height, task) = (*first.key(), first.get_mut());
+            let blocks = std::mem::take(&mut task.blocks);
+            if self.confirmation_gap.is_exceeded_by(&blocks) {
+                tracing::debug!(peer = %sender, first_height, "a batch lacks confirmations");
+                self.block_peers.record_duration(sender, timeout);
+                task.failed_peers.insert(sender);
+                // The heights after a short batch have their own task.
+                task.end_height = first_height + blocks.len() as u64;
+                task.fallback_blocks = Some(blocks);
+                break;
+            }
+            first.remove();
+            if let Err(conflict) = self.store_batch(&blocks, target)? {
                 return Ok(Err(conflict));
             }
-            target.store_blocks(&blocks)?;
-            self.progress.block_count += blocks.len();
-            self.progress.byte_count += count_bytes(&blocks);
         }
+        Ok(Ok(()))
+    }
+
+    /// Stores `blocks` unless they conflict with the stored chain.
+    fn store_batch(
+        &mut self,
+        blocks: &[StoredBlock],
+        target: &impl BackfillTarget,
+    ) -> anyhow::Result<Result<(), ChainConflict>> {
+        if let Err(conflict) = check_adjacent_blocks(target.get_chain(), blocks) {
+            return Ok(Err(conflict));
+        }
+        target.store_blocks(blocks)?;
+        self.confirmation_gap.record_blocks(blocks);
+        self.progress.block_count += blocks.len();
+        self.progress.byte_count += count_bytes(blocks);
         Ok(Ok(()))
     }
 
@@ -393,6 +435,8 @@ impl Backfill {
                     .find_linked_prefix(heights.start, blocks.iter().map(|stored| &stored.result));
                 task.is_unlinked = self.verifier.find_next_height(heights.start) != Some(heights.start);
                 blocks.truncate(prefix.context("no result hashes link its blocks to a trusted one")?);
+                // A task can have become shorter since the request.
+                blocks.truncate((task.end_height - heights.start) as usize);
                 Ok(blocks)
             }
             denial @ (BlockBatch::Gap { next_height } | BlockBatch::GapWhileRepairing { next_height }) => {
@@ -407,10 +451,10 @@ impl Backfill {
                 self.block_peers.record_duration(peer, duration / blocks.len() as u32);
                 let block_count = blocks.len() * TARGET_BATCH_BYTES / count_bytes(&blocks).max(1);
                 self.batch_block_count = block_count.clamp(1, MAX_BATCH_BLOCKS) as u64;
-                let next_height = heights.start + blocks.len() as u64;
-                task.blocks = blocks;
-                if next_height < heights.end {
-                    tasks.insert(next_height, Task { end_height: heights.end, ..Task::default() });
+                let (next_height, end_height) = (heights.start + blocks.len() as u64, task.end_height);
+                (task.blocks, task.sender) = (blocks, Some(peer));
+                if next_height < end_height {
+                    tasks.insert(next_height, Task { end_height, ..Task::default() });
                 }
             }
             Err(error) => {

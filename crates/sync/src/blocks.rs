@@ -25,17 +25,20 @@ pub enum ReceiptCheck {
 pub fn verify_batch(
     sets: &SetHistory,
     heights: &Range<u64>,
-    blocks: Vec<BatchBlock>,
+    mut blocks: Vec<BatchBlock>,
     (results, confirmation): (&[BlockResult], &Confirmation),
     receipt_check: ReceiptCheck,
 ) -> anyhow::Result<Vec<StoredBlock>> {
-    let last = blocks.last().context("the batch has no block")?;
+    let last = blocks.last_mut().context("the batch has no block")?;
     // The vote's slot selects the set, so a retired one could otherwise confirm any later block.
     let (slot, confirmed_slot) = (last.summary.header.slot, confirmation.vote.slot);
     ensure!(
         slot <= confirmed_slot,
         "the last block has slot {slot}, expected at most its confirmation's {confirmed_slot}"
     );
+    if slot == confirmed_slot {
+        last.confirmation.get_or_insert_with(|| confirmation.clone());
+    }
     if last.confirmation.as_ref() != Some(confirmation) {
         sets.verify_confirmation(confirmation)?;
     }

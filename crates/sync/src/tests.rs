@@ -309,6 +309,8 @@ struct PartialHistory {
     chain: Chain,
     missing: RefCell<Vec<Range<u64>>>,
     checkpoints: RefCell<BTreeMap<u64, Hash>>,
+    /// The heights of the blocks that were stored with a confirmation.
+    confirmed_heights: RefCell<Vec<u64>>,
     is_catching_up: Cell<bool>,
     /// Whether heights without a holder count as pruned, and whether any did.
     is_pruned: Option<Cell<bool>>,
@@ -320,6 +322,7 @@ impl PartialHistory {
             chain: Chain::with_height(last_height),
             missing: Vec::from_iter(missing).into(),
             checkpoints: RefCell::default(),
+            confirmed_heights: RefCell::default(),
             is_catching_up: false.into(),
             is_pruned: None,
         }
@@ -370,10 +373,11 @@ impl BackfillTarget for PartialHistory {
 
     fn store_blocks(&self, blocks: &[StoredBlock]) -> anyhow::Result<()> {
         let mut ranges = self.missing.borrow_mut();
-        for StoredBlock { block, result, .. } in blocks {
+        for StoredBlock { block, result, confirmation, .. } in blocks {
             let (header, height) = (*block.get_header(), block.get_header().height);
             let actual = BlockSummary { header, result: *result };
             assert_eq!(Some(actual), self.chain.find_summary(height), "a block of another chain was stored");
+            self.confirmed_heights.borrow_mut().extend(confirmation.as_ref().map(|_| height));
             let index =
                 ranges.iter().position(|range| range.contains(&height)).expect("the block is missing");
             let Range { start, end } = ranges[index];

@@ -119,3 +119,47 @@ fn a_backfill_dials_the_validators_that_are_not_its_neighbors() {
     assert_eq!(backfill_first_block(1, &[(1, Pruned); 120], 16), Some(BackfillResult::Pruned));
     assert_eq!(backfill_first_block(1, &[(0, Repairing), (0, HasBlock)], 1), Some(BackfillResult::Stored));
 }
+
+/// Backfills 4,000 blocks, and returns the longest distance between stored confirmations. Each of `peers` has its delay,
+/// and the interval of the confirmations in its batches. Peer 0 sends at most 100 blocks at once.
+fn measure_confirmation_distance(peers: &[(Duration, u64)]) -> u64 {
+    const END_HEIGHT: u64 = 4001;
+    let target = PartialHistory::new(END_HEIGHT, Some(1..END_HEIGHT));
+    let chain = &target.chain;
+    let mut network = Peers::with_delays(TIMEOUT, |time, peer, object| {
+        let (delay, interval) = peers[peer.to_index()];
+        let Object::Blocks { heights } = object else { return (time + delay, chain.serve_object(object)) };
+        let end_height = if peer.0 == 0 { heights.end.min(heights.start + 100) } else { heights.end };
+        let linked = &chain.blocks[heights.start as usize - 1..end_height as usize];
+        let (next, mut blocks) = (linked[linked.len() - 1].summary, linked[..linked.len() - 1].to_vec());
+        for block in blocks.iter_mut().filter(|block| block.summary.header.height % interval == 0) {
+            block.confirmation = Some(chain.confirm_block(&block.summary));
+        }
+        let results = vec![blocks[blocks.len() - 1].summary.result, next.result];
+        let batch = BlockBatch::Blocks { blocks, results, confirmation: chain.confirm_block(&next) };
+        (time + delay, Answer::Object(encode(&batch)))
+    });
+    let mut backfill = Backfill::new(OWN_ID, Vec::new());
+    for step_count in 0.. {
+        if target.list_heights().is_empty() {
+            break;
+        }
+        assert!(step_count < 50, "{:?} remain", target.list_heights());
+        network.run_backfill_step(&mut backfill, &target, &chain.build_sets(), &list_ids(peers.len()));
+    }
+    let heights = [&[0], &target.confirmed_heights.borrow()[..], &[END_HEIGHT]].concat();
+    heights.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap()
+}
+
+#[test]
+fn a_fast_peer_cannot_strip_the_confirmations_of_a_backfill() {
+    let distance = measure_confirmation_distance(&[(TIMEOUT / 3000, u64::MAX), (TIMEOUT / 2, 128)]);
+    assert!(distance <= MAX_CONFIRMATION_GAP as u64 + 128, "{distance}");
+}
+
+#[test]
+fn a_backfill_stores_blocks_whose_confirmations_no_reachable_peer_has() {
+    for delay in [TIMEOUT / 3000, 1000 * TIMEOUT] {
+        assert_eq!(measure_confirmation_distance(&[(TIMEOUT / 3000, 3000), (delay, 3000)]), 3000);
+    }
+}
