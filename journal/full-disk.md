@@ -21,7 +21,7 @@ A skipped snapshot must cancel its capture, which otherwise keeps the original o
 
 ## Limits
 
-A validator cannot vote with no free byte. A disk that holds one full snapshot but not two is never pruned beyond it. A waiting validator opens no port, so monitoring shows it as down.
+A validator cannot vote with no free byte. A disk that holds one full snapshot but not two is never pruned beyond it.
 
 ## Tests
 

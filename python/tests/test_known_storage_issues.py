@@ -4,10 +4,8 @@ import contextlib
 import http.client
 import json
 import os
-import re
 import shutil
 import signal
-import socket
 import struct
 import subprocess
 import time
@@ -178,8 +176,28 @@ def fill_disk(mount_point: Path) -> None:
             filler.write(bytes(1 << 20))
 
 
-@known_issue
-def test_known_issue_validator_with_a_full_disk_opens_no_port(network: Network) -> None:
+def read_readiness(node: Node) -> tuple[int, Any]:
+    with contextlib.closing(http.client.HTTPConnection("127.0.0.1", node.monitoring_port)) as connection:
+        connection.request("GET", "/health/ready")
+        response = connection.getresponse()
+        return response.status, json.load(response)
+
+
+def assert_waits_for_disk_space(node: Node, disk: Path) -> None:
+    def reports_shortage() -> bool:
+        assert node.process.poll() is None, node.read_log()
+        # The node may first use the space that its files have preallocated.
+        fill_disk(disk)
+        status, condition = read_readiness(node)
+        return status == 503 and "until its disk has more free space" in condition["reason"]
+
+    wait_until("the monitoring port reports the shortage", reports_shortage)
+    (disk / "filler").unlink()
+    node.wait_for_blocks(10)
+    wait_until("the node is ready", lambda: read_readiness(node)[0] == 200)
+
+
+def test_validator_reports_a_full_disk_on_its_monitoring_port(network: Network) -> None:
     [validator], disk = network.create_validators(1), network.mount_disk("tmpfs", "-ttmpfs", "-osize=256m")
     shutil.copytree(validator.directory / "data", disk / "data")
     network.start_node(validator, data_directory=disk / "data")
@@ -187,33 +205,16 @@ def test_known_issue_validator_with_a_full_disk_opens_no_port(network: Network) 
     validator.kill_process()
     fill_disk(disk)
     network.start_node(validator, data_directory=disk / "data")
-    wait_until("the validator waits", lambda: "until its disk has more free space" in validator.read_log())
-    if not poll_until(lambda: is_port_open(validator.monitoring_port), 5):
-        assert validator.process.poll() is None
-        raise KnownIssueError("the waiting validator refuses connections to its monitoring port")
+    assert_waits_for_disk_space(validator, disk)
 
 
-def is_port_open(port: int) -> bool:
-    with socket.socket() as connection:
-        return connection.connect_ex(("127.0.0.1", port)) == 0
-
-
-@known_issue
-def test_known_issue_gateway_with_a_full_disk_exits(network: Network) -> None:
+def test_gateway_waits_while_its_disk_is_full(network: Network) -> None:
     [validator], disk = network.create_validators(1), network.mount_disk("tmpfs", "-ttmpfs", "-osize=256m")
     gateway = network.create_gateway()
     network.start_node(validator)
     network.start_node(gateway, data_directory=disk / "data")
     gateway.wait_for_blocks(10)
-
-    def has_exited() -> bool:
-        fill_disk(disk)
-        return gateway.process.poll() is not None
-
-    # The gateway may first use the space that its files have preallocated.
-    if poll_until(has_exited, TIMEOUT_SECONDS):
-        assert re.search("^error: .*space", gateway.read_log(), re.MULTILINE)
-        raise KnownIssueError("the gateway has exited instead of waiting for free space")
+    assert_waits_for_disk_space(gateway, disk)
 
 
 def list_blocked_threads(process_id: int) -> set[tuple[str, str]]:

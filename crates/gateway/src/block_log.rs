@@ -3,8 +3,8 @@
 use anyhow::{bail, ensure};
 use bytes::Bytes;
 use mesa_storage::{
-    BlockLog, DataDirectory, DirectoryOwner, HistoryReader, LogReader, LogRecord, LogReplay, StoredBlock,
-    StoredSafetyState,
+    BlockLog, ChainStore, DataDirectory, DirectoryOwner, HistoryReader, LogReader, LogRecord, LogReplay,
+    StorageError, StoredBlock, StoredSafetyState,
 };
 use mesa_types::{Block, BlockHeader, BlockResult, ChainId, Confirmation};
 
@@ -82,6 +82,11 @@ impl ArchiveLog {
     /// Returns a handle for reads.
     pub fn get_reader(&self) -> LogReader {
         self.log.get_reader()
+    }
+
+    /// See [`ChainStore::free_full_disk`].
+    pub fn free_full_disk(&mut self, store: &ChainStore) -> mesa_storage::Result<Option<StorageError>> {
+        store.free_full_disk(&mut self.log)
     }
 
     /// Records that the log lacks no block that it once had. Call it once the archive has caught up.

@@ -9,6 +9,7 @@ use crossbeam_channel::{Sender, bounded};
 use mesa_api::ResultProof;
 use mesa_node::api::{MAX_QUEUED_PROOFS, build_rpc_config};
 use mesa_node::feed::BlockFeed;
+use mesa_node::full_disk::{is_out_of_space, restart_if_out_of_space, wait_for_disk_space};
 use mesa_node::incident_log::run_pending_rebuild;
 use mesa_node::monitoring::run_monitoring;
 use mesa_node::served_check::ServedCheck;
@@ -47,6 +48,10 @@ const FEED_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Runs a gateway or an archive in this process. It returns only with a fatal error or [`mesa_node::RestartRequired`].
 pub fn run_gateway(config: &GatewayConfig) -> anyhow::Result<()> {
+    run_until_failure(config).map_err(restart_if_out_of_space)
+}
+
+fn run_until_failure(config: &GatewayConfig) -> anyhow::Result<()> {
     install_panic_hook();
     let core_count = config.tuning.get_core_count();
     start_worker_pool(core_count)?;
@@ -82,8 +87,12 @@ pub fn run_gateway(config: &GatewayConfig) -> anyhow::Result<()> {
         dispute: dispute.clone(),
     };
 
-    let RestoredState { execution, store, log, records, base_result, base_proof } =
-        startup.restore_state(seal.as_ref().map_or(u64::MAX, |seal| seal.tip.height))?;
+    let restored = startup.restore_state(seal.as_ref().map_or(u64::MAX, |seal| seal.tip.height));
+    if restored.as_ref().is_err_and(is_out_of_space) {
+        // Without more space, the next start would fail at the same write.
+        wait_for_disk_space(config.monitoring_listen, || Ok(directory.find_shortage()?))?;
+    }
+    let RestoredState { execution, store, log, records, base_result, base_proof } = restored?;
     let base_header = base_proof.as_ref().map(|proof| proof.header);
     let served_check = ServedCheck::new(&settings, &execution.guard)?;
     // Clients' calls do not run on these threads, so they delay neither blocks nor forwarded transactions.
@@ -181,7 +190,7 @@ impl Startup<'_> {
             self.dispute.get_height().map_or(max_height, |height| max_height.min(height.saturating_sub(1)));
         let (execution, snapshot, stored) = Execution::start(settings, directory, max_height, config.role)?;
         let base_result = snapshot.header.get_result();
-        let (log, records) = open_log(directory, snapshot.header.height, config.role)?;
+        let (mut log, records) = open_log(directory, snapshot.header.height, config.role)?;
         tracing::info!(
             height = snapshot.header.height,
             record_count = records.len(),
@@ -201,7 +210,7 @@ impl Startup<'_> {
                     .collect(),
                 ..store_config
             });
-        let store = ChainStore::open(
+        let idle = ChainStore::open_idle(
             directory,
             log.get_reader(),
             snapshot,
@@ -209,6 +218,11 @@ impl Startup<'_> {
             StoreConfig { history_store, ..build_store_config(settings) },
             build_store_hooks(settings, supervisor.clone(), move |reason| freshness.record_halt(reason)),
         )?;
+        // An ended chain needs no space for new blocks.
+        wait_for_disk_space(config.monitoring_listen, || {
+            Ok(log.free_full_disk(&idle.store)?.filter(|_| !is_chain_ended))
+        })?;
+        let store = idle.start_threads()?;
         let base_proof = sidecar.and_then(prove_snapshot);
         Ok(RestoredState { execution, store, log, records, base_result, base_proof })
     }

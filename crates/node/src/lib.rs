@@ -6,6 +6,7 @@
 pub mod admission;
 pub mod api;
 pub mod feed;
+pub mod full_disk;
 pub mod incident_log;
 pub mod monitoring;
 pub mod prefault;

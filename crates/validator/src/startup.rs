@@ -11,6 +11,7 @@ use mesa_consensus::{CommitteeAuthenticator, Core, Protocol, Restore};
 use mesa_network::RunningTransport;
 use mesa_node::NodeSettings;
 use mesa_node::api::{MAX_QUEUED_PROOFS, build_rpc_config};
+use mesa_node::full_disk::{is_out_of_space, restart_if_out_of_space, wait_for_disk_space};
 use mesa_overlay::CachingAuthenticator;
 use mesa_replica::{Commit, ConsensusTuning, Evidence, LogBatch, Replica, Topology, build_core_config};
 use mesa_rpc::RpcServer;
@@ -27,7 +28,6 @@ use crate::detached_blocks::DetachedBlocks;
 use crate::driver::{Driver, LogProgress};
 use crate::evidence::EvidenceStore;
 use crate::execution::Execution;
-use crate::full_disk::{is_out_of_space, restart_if_out_of_space, wait_for_disk_space};
 use crate::health::Health;
 use crate::host_clock::HostClock;
 use crate::identity::Identity;
@@ -73,7 +73,7 @@ fn run_until_failure(config: &Config) -> anyhow::Result<()> {
     let restored = restore_state(config, &identity, &discovery, &directory, &inbox, &supervisor);
     if restored.as_ref().is_err_and(is_out_of_space) {
         // Without more space, the next start would fail at the same write.
-        wait_for_disk_space(|| Ok(directory.find_shortage()?))?;
+        wait_for_disk_space(config.monitoring_listen, || Ok(directory.find_shortage()?))?;
     }
     let RestoredState { protocol, log, store, execution, restore, records } = restored?;
     // A full disk has been pruned by now.

@@ -4,6 +4,7 @@ mod condition;
 mod disk;
 mod exporter;
 mod routes;
+mod wait_reporter;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -20,6 +21,7 @@ use self::condition::find_slow_io;
 use self::disk::DiskTracker;
 pub use self::exporter::{Scrape, build_flag, build_time_counter};
 pub use self::routes::select_status_code;
+pub(crate) use self::wait_reporter::WaitReporter;
 
 /// A further connection replaces the longest idle one, so that monitoring cannot exhaust the file descriptors.
 const MAX_CONNECTIONS: usize = 64;

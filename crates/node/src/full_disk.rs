@@ -1,17 +1,19 @@
 //! Keeps the process alive while its disk is full (`docs/storage.md#a-full-disk`).
 
 use std::io::ErrorKind;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use mesa_storage::StorageError;
 
 use crate::RestartRequired;
+use crate::monitoring::WaitReporter;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 const POLLS_PER_WARNING: u64 = 30;
 
 /// Whether a write has failed for lack of disk space.
-pub(crate) fn is_out_of_space(error: &anyhow::Error) -> bool {
+pub fn is_out_of_space(error: &anyhow::Error) -> bool {
     error.chain().any(|cause| {
         cause.downcast_ref().is_some_and(StorageError::is_out_of_space)
             || (cause.downcast_ref().map(std::io::Error::kind))
@@ -19,15 +21,22 @@ pub(crate) fn is_out_of_space(error: &anyhow::Error) -> bool {
     })
 }
 
-/// Repeats `find_shortage` until it returns none.
-pub(crate) fn wait_for_disk_space(
+/// Repeats `find_shortage` until it returns none. Meanwhile `monitoring_listen` reports the shortage.
+pub fn wait_for_disk_space(
+    monitoring_listen: Option<SocketAddr>,
     mut find_shortage: impl FnMut() -> anyhow::Result<Option<StorageError>>,
 ) -> anyhow::Result<()> {
-    let mut poll_count = 0_u64;
+    let (mut poll_count, mut reporter) = (0_u64, None);
     while let Some(shortage) = find_shortage()? {
+        let reason = format!("the node does not start until its disk has more free space: {shortage}");
         if poll_count.is_multiple_of(POLLS_PER_WARNING) {
-            tracing::error!("the validator does not vote until its disk has more free space: {shortage}");
+            tracing::error!("{reason}");
         }
+        let reporter = match &reporter {
+            Some(reporter) => reporter,
+            None => reporter.insert(WaitReporter::start(monitoring_listen)?),
+        };
+        reporter.set_reason(reason);
         poll_count += 1;
         std::thread::sleep(POLL_INTERVAL);
     }
@@ -35,7 +44,7 @@ pub(crate) fn wait_for_disk_space(
 }
 
 /// Turns a lack of disk space into a restart. Only a start can tell which of the failed writes are durable.
-pub(crate) fn restart_if_out_of_space(error: anyhow::Error) -> anyhow::Error {
+pub fn restart_if_out_of_space(error: anyhow::Error) -> anyhow::Error {
     if !is_out_of_space(&error) {
         return error;
     }
