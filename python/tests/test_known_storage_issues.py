@@ -1,4 +1,4 @@
-"""Open bugs of the history store and of full disks. Tests that mount a disk need root."""
+"""Faults of the history store, and full disks. Tests that mount a disk need root."""
 
 import contextlib
 import http.client
@@ -16,7 +16,6 @@ from typing import Any
 
 import pytest
 from conftest import PROGRAM, reserve_ports
-from known_issues import KnownIssueError, known_issue
 from test_known_issues import post_request
 
 TIMEOUT_SECONDS = 300
@@ -217,21 +216,26 @@ def test_gateway_waits_while_its_disk_is_full(network: Network) -> None:
     assert_waits_for_disk_space(gateway, disk)
 
 
+def read_process_file(path: Path) -> str:
+    """Returns an empty string if the thread has ended."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return path.read_text()
+    return ""
+
+
 def list_blocked_threads(process_id: int) -> set[tuple[str, str]]:
     """Lists the id and the context switch count of each uninterruptible thread, also of children."""
     threads = set()
-    for directory in Path(f"/proc/{process_id}/task").iterdir():
-        status = dict(line.split(":", 1) for line in (directory / "status").read_text().splitlines())
-        if status["State"].split()[0] == "D":
+    for directory in Path(f"/proc/{process_id}/task").glob("*"):
+        status = dict(line.split(":", 1) for line in read_process_file(directory / "status").splitlines())
+        if status and status["State"].split()[0] == "D":
             threads.add((directory.name, status["voluntary_ctxt_switches"]))
-        with contextlib.suppress(FileNotFoundError):
-            for child_id in (directory / "children").read_text().split():
-                threads |= list_blocked_threads(int(child_id))
+        for child_id in read_process_file(directory / "children").split():
+            threads |= list_blocked_threads(int(child_id))
     return threads
 
 
-@known_issue
-def test_known_issue_hung_store_prevents_the_restart_after_a_state_sync(network: Network) -> None:
+def test_hung_store_does_not_prevent_the_restart_after_a_state_sync(network: Network) -> None:
     if not (os.geteuid() == 0 and shutil.which("mkfs.ext4") and shutil.which("fsfreeze")):
         pytest.skip("an uninterruptible write needs root, mkfs.ext4 and fsfreeze")
     image = network.directory / "disk.img"
@@ -260,12 +264,20 @@ def test_known_issue_hung_store_prevents_the_restart_after_a_state_sync(network:
         network.prune_next_blocks(others)
         writer.process.send_signal(signal.SIGCONT)
         wait_until("the writer has a snapshot", lambda: restart_message in writer.read_log()[log_length:])
-        if poll_until(has_restarted, 15):
-            return
+        wait_until("the writer has restarted", has_restarted)
     finally:
         subprocess.run(["fsfreeze", "--unfreeze", disk], check=True)
-    wait_until("the writer has restarted", has_restarted)
-    raise KnownIssueError("the writer has restarted only after its store's disk answered")
+
+
+def test_writer_replaces_a_killed_store_worker(network: Network) -> None:
+    [writer], store = network.create_validators(1), network.directory / "store"
+    network.start_node(writer, *PRUNING_SETTINGS, format_store_setting(store))
+    wait_until("the writer has sealed a volume", lambda: read_sealed_height(store))
+    paths = Path(f"/proc/{writer.process.pid}/task").glob("*/children")
+    [worker_id] = [int(child_id) for path in paths for child_id in read_process_file(path).split()]
+    os.kill(worker_id, signal.SIGKILL)
+    height = writer.wait_for_blocks(1)
+    wait_until(f"height {height} is sealed", lambda: read_sealed_height(store) > height)
 
 
 def list_catalogs(store: Path) -> list[Path]:

@@ -62,6 +62,9 @@ enum Command {
     Archive(commands::gateway::Arguments),
     /// Runs a node that serves clients and forwards their transactions without voting.
     Gateway(commands::gateway::Arguments),
+    /// Accesses a directory history store for the node that has started this process.
+    #[command(hide = true)]
+    StoreWorker,
     /// Sends an operator request to a validator on this machine.
     Admin(commands::admin::Arguments),
     /// Restarts the ledger after a loss of disks, or ends a halt.
@@ -130,6 +133,7 @@ fn run_command(command: Command, output: OutputFormat) -> anyhow::Result<()> {
         Command::Evidence(arguments) => commands::evidence::run_command(arguments, output),
         Command::Validator(arguments) => commands::validator::run_command(arguments, output),
         Command::Archive(arguments) => commands::gateway::run_command(arguments, Role::Archive, output),
+        Command::StoreWorker => mesa_objects::run_worker(),
         Command::Gateway(arguments) => commands::gateway::run_command(arguments, Role::Gateway, output),
         Command::Recover(arguments) => commands::recover::run_command(arguments, output),
         Command::Admin(arguments) => commands::admin::run_command(arguments, output),

@@ -98,7 +98,7 @@ pub fn build_history_store_config(
     is_validator: bool,
 ) -> anyhow::Result<Option<HistoryStoreConfig>> {
     let Some(options) = &settings.tuning.history_store else { return Ok(None) };
-    let config = options.build_config(settings.genesis.compute_chain_id())?;
+    let config = options.build_isolated_config(settings.genesis.compute_chain_id())?;
     // A block must be sealed well before it expires.
     let max_volume_blocks =
         settings.tuning.history_retention_blocks.map_or(u64::MAX, |block_count| block_count / 4);

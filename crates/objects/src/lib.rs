@@ -1,6 +1,7 @@
 //! Connects the history store to a directory or an S3 bucket (`docs/history-store.md`).
 
 mod client;
+mod worker;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -16,6 +17,8 @@ use object_store::prefix::PrefixStore;
 use serde::{Deserialize, Serialize};
 
 use self::client::{BlockingClient, SharedStore, StoreOpener};
+use self::worker::{COMMAND_BUILDER, WorkerClient};
+pub use self::worker::{run_worker, set_worker_command};
 
 const MAX_RETRY_COUNT: usize = 3;
 
@@ -70,6 +73,16 @@ impl HistoryStoreOptions {
             snapshot_interval_blocks,
             ..HistoryStoreConfig::new(Arc::new(client))
         })
+    }
+
+    /// Like [`Self::build_config`], but after [`set_worker_command`] only a child process accesses a directory.
+    pub fn build_isolated_config(&self, chain_id: ChainId) -> anyhow::Result<HistoryStoreConfig> {
+        let mut config = self.build_config(chain_id)?;
+        if let Some(build_command) = COMMAND_BUILDER.get().filter(|_| !self.location.contains("://")) {
+            let settings = (self.location.clone(), self.is_writer, chain_id);
+            config.objects = Arc::new(WorkerClient::new(*build_command, settings));
+        }
+        Ok(config)
     }
 
     fn build_opener(&self, chain_id: ChainId) -> anyhow::Result<StoreOpener> {

@@ -41,6 +41,13 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
 pub fn run_node(output: OutputFormat, run: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<()> {
     crate::allocator::retain_freed_memory();
     restore_process_name();
+    // The store's workers from before a restart are still children of this process.
+    while let Ok(Some(_)) = rustix::process::wait(rustix::process::WaitOptions::NOHANG) {}
+    mesa_objects::set_worker_command(|| {
+        let mut command = build_own_command()?;
+        command.arg("store-worker");
+        Ok(command)
+    });
     let logger = tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::builder().with_default_directive(tracing::Level::INFO.into()).from_env()?)
         .with_ansi(std::io::stderr().is_terminal())
@@ -55,11 +62,7 @@ pub fn run_node(output: OutputFormat, run: impl FnOnce() -> anyhow::Result<()>) 
         Err(error) if error.is::<RestartRequired>() => {
             tracing::info!("{}", error.root_cause());
             // The process id stays the same, so a service manager notices nothing.
-            let mut arguments = std::env::args_os();
-            let error = Command::new(get_running_program()?)
-                .arg0(arguments.next().unwrap_or_default())
-                .args(arguments)
-                .exec();
+            let error = build_own_command()?.args(std::env::args_os().skip(1)).exec();
             Err(error).context("cannot restart in the same process; start the node again")
         }
         Err(error) if error.is::<Retired>() => {
@@ -70,9 +73,12 @@ pub fn run_node(output: OutputFormat, run: impl FnOnce() -> anyhow::Result<()>) 
     }
 }
 
-/// Returns a path that runs this very build, on Linux even after an upgrade has replaced its file.
-fn get_running_program() -> std::io::Result<PathBuf> {
-    if cfg!(target_os = "linux") { Ok("/proc/self/exe".into()) } else { std::env::current_exe() }
+/// Returns a command that runs this very build, on Linux even after an upgrade has replaced its file.
+fn build_own_command() -> std::io::Result<Command> {
+    let program = if cfg!(target_os = "linux") { "/proc/self/exe".into() } else { std::env::current_exe()? };
+    let mut command = Command::new(program);
+    command.arg0(std::env::args_os().next().unwrap_or_default());
+    Ok(command)
 }
 
 /// Linux names a process that was started through `/proc/self/exe` "exe", under which `ps` would list the validator.
