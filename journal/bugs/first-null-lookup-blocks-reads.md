@@ -10,6 +10,6 @@
 
 **Failed attempt.** The load also ended at the first block that was not on the disk, or after 256 MiB. A model tester of gateways showed by reading that this weakened the check, and that a read error then ended the load for good. It is undone.
 
-**Open.** The first nulls still wait for the serial load. Concurrent reads were not tried.
+**The first nulls still waited** for the serial load. It now reads 256 blocks at a time on the store's 32 threads. At 20 ms per request, the limit of a million ids should take about 15 s, which was not measured. Until the ids are loaded, a lookup searches the index twice, but the second search finds its pages in the cache.
 
 **Tests.** `first_null_lookup_loads_the_stored_ids_on_no_read_thread`.

@@ -162,15 +162,30 @@ pub(crate) async fn prepare_lookup(
     Ok(())
 }
 
-/// Gives the reference the ids that consumed a nonce before the start. It reads them without any index.
+/// Returns the ids that consumed a nonce at `height`. It reads them without any index.
+fn read_executed_ids(backend: &Backend, height: u64) -> RpcResult<Vec<[u8; 32]>> {
+    let stored = backend.store.read_receipts(height).map_err(|error| backend.convert_storage_error(error))?;
+    let entry_receipts =
+        stored.iter().flat_map(|(_, receipts)| receipts.iter().take(receipts.len().saturating_sub(1)));
+    let executed = entry_receipts.filter(|receipt| !receipt.get_code().is_rejection());
+    Ok(executed.map(|receipt| receipt.get_id().0).collect())
+}
+
+/// Gives the reference the ids that consumed a nonce before the start. It reads a history store's blocks concurrently.
 fn load_earlier_ids(backend: &Backend) -> RpcResult<()> {
+    const PREFETCHED_BLOCK_COUNT: usize = 256;
+    let prefetched = parking_lot::Mutex::new(std::collections::HashMap::new());
     backend.reference.load_earlier_ids(|height| {
-        let stored =
-            backend.store.read_receipts(height).map_err(|error| backend.convert_storage_error(error))?;
-        let entry_receipts =
-            stored.iter().flat_map(|(_, receipts)| receipts.iter().take(receipts.len().saturating_sub(1)));
-        let executed = entry_receipts.filter(|receipt| !receipt.get_code().is_rejection());
-        Ok(executed.map(|receipt| receipt.get_id().0).collect())
+        if !backend.store.has_local_block(height) && !prefetched.lock().contains_key(&height) {
+            let heights = (1..=height).rev().take(PREFETCHED_BLOCK_COUNT);
+            let locations = Vec::from_iter(heights.map(|height| ReceiptLocation { height, index: 0 }));
+            backend.store.prefetch_blocks(&locations, |ReceiptLocation { height, .. }| {
+                let ids = read_executed_ids(backend, height);
+                prefetched.lock().insert(height, ids);
+            });
+        }
+        let ids = prefetched.lock().remove(&height);
+        ids.unwrap_or_else(|| read_executed_ids(backend, height))
     })
 }
 

@@ -101,6 +101,7 @@ async fn first_null_lookup_loads_the_stored_ids_on_no_read_thread() {
     let (genesis, store) = (chain.genesis.clone(), chain.store.clone());
     chain.servers.lock()[0] =
         RpcServer::new(build_config(), genesis, store, chain.clone(), reference.clone(), None);
+    *objects.delay.lock() = Duration::from_millis(1);
     let params =
         json!({ "id": fixture.compute_key(&fixture.sign_transfer(3, 0, 1)).id, "commitment": "confirmed" });
     let response = fixture.call_json("getTransaction", params).await;
@@ -113,6 +114,9 @@ async fn first_null_lookup_loads_the_stored_ids_on_no_read_thread() {
         block_read_count < PAYMENT_COUNT as usize,
         "read threads read {block_read_count} pages of blocks"
     );
+    let is_concurrent =
+        |(name, thread_name): &(String, Option<String>)| name.starts_with("blocks") && thread_name.is_none();
+    assert!(objects.reads.lock().iter().any(is_concurrent), "one thread has read every block");
     let height = chain.store.get_position(ReadLevel::Confirmed).height;
     for payment in [local_payment, fixture.sign_transfer(1, 0, 1)] {
         assert!(reference.check_not_executed(height, &fixture.compute_key(&payment).id.0).is_err());
