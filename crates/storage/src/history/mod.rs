@@ -52,7 +52,7 @@ use self::height_set::HeightSet;
 use self::index_check::IndexCheck;
 use self::keys::compute_index_entries;
 use self::manifest::{MANIFEST_FILE, Manifest};
-use self::pruned_time::PrunedRange;
+use self::pruned_time::{EarlierRanges, PrunedRange};
 use self::retention::RetentionHeights;
 use self::row::{ROW_BYTES, ROWS_FILE, Row};
 use self::volume::Volume;
@@ -99,6 +99,7 @@ pub(crate) struct History {
     volumes: RwLock<Vec<Arc<Volume>>>,
     retention: RetentionHeights,
     pruned_range: Mutex<PrunedRange>,
+    earlier_ranges: Mutex<EarlierRanges>,
     index_check: IndexCheck,
     /// Set if unlinked blocks are hidden.
     links: OnceLock<unlinked::Links>,
@@ -185,6 +186,7 @@ impl History {
             volumes,
             retention,
             pruned_range: Mutex::new(PrunedRange::open(directory, first_stored_height)?),
+            earlier_ranges: Mutex::new(EarlierRanges::open(directory)?),
             index_check: IndexCheck::default(),
             links: OnceLock::new(),
             discarded_bytes,

@@ -16,6 +16,9 @@ const PRUNED_RANGE_FILE: &str = "pruned-range";
 /// A second copy of the time, and the only one that 0.3.0 writes. It exists only while it covers every height below the
 /// stored history.
 const PRUNED_TIME_FILE: &str = "pruned-time";
+/// Has the time of earlier ranges, which applies once a backfill has stored the later blocks again.
+const EARLIER_RANGES_FILE: &str = "pruned-ranges";
+const MAX_EARLIER_RANGES: usize = 1024;
 const ROWS_PER_READ: u64 = 16_384;
 const READ_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -37,6 +40,32 @@ pub(super) struct PrunedRange {
 
 impl Metadata for PrunedRange {
     const MAGIC: &'static [u8; 8] = b"MESAPRNG";
+}
+
+/// By ascending `end_height`. Losing the file only raises the times.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct EarlierRanges(Vec<PrunedRange>);
+
+impl Metadata for EarlierRanges {
+    const MAGIC: &'static [u8; 8] = b"MESAPRNS";
+}
+
+impl EarlierRanges {
+    pub fn open(directory: &DataDirectory) -> Result<Self> {
+        Ok(read_if_intact(&directory.get_history_path().join(EARLIER_RANGES_FILE))?.unwrap_or_default())
+    }
+
+    /// At the limit, it removes the range whose neighbors are closest.
+    fn add_range(&mut self, range: PrunedRange) {
+        let ranges = &mut self.0;
+        if ranges.last().is_none_or(|last| last.end_height < range.end_height) {
+            ranges.push(range);
+        }
+        if ranges.len() > MAX_EARLIER_RANGES {
+            let get_distance = |index: &usize| ranges[index + 1].end_height - ranges[index - 1].end_height;
+            ranges.remove((1..ranges.len() - 1).min_by_key(get_distance).expect("there are many"));
+        }
+    }
 }
 
 fn read_if_intact<T: Metadata>(path: &Path) -> Result<Option<T>> {
@@ -88,7 +117,10 @@ impl History {
     /// Returns the highest time of the blocks up to `last_height`, unless this node has never stored one of them.
     pub fn get_pruned_time(&self, last_height: u64) -> Option<u64> {
         let range = *self.pruned_range.lock();
-        (last_height < range.end_height).then_some(range.time_ms)
+        let earlier =
+            self.earlier_ranges.lock().0.iter().copied().find(|range| last_height < range.end_height);
+        let time_ms = earlier.map_or(range.time_ms, |earlier| earlier.time_ms.min(range.time_ms));
+        (last_height < range.end_height).then_some(time_ms)
     }
 
     /// Raises the stored time to that of every block whose time depends on a stored height below `end_height`.
@@ -124,9 +156,20 @@ impl History {
             if timestamps.len() as u64 >= rule.window {
                 time_ms = time_ms.max(rule.compute_time(&timestamps));
             }
+            if is_complete {
+                let end_height = end_height.min(start + ROWS_PER_READ);
+                self.earlier_ranges.lock().add_range(PrunedRange { time_ms, end_height });
+            }
         }
         let range = PrunedRange { time_ms, end_height: covered_end };
         *self.pruned_range.lock() = range;
-        range.write_files(&self.context.directory, is_complete)
+        range.write_files(&self.context.directory, is_complete)?;
+        let earlier_ranges = EarlierRanges(self.earlier_ranges.lock().0.clone());
+        match earlier_ranges.write_file(&self.context.directory.get_history_path().join(EARLIER_RANGES_FILE))
+        {
+            // Only a pruning frees the disk.
+            Err(error) if error.is_out_of_space() => Ok(()),
+            result => result,
+        }
     }
 }

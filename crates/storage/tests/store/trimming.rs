@@ -215,16 +215,25 @@ fn a_start_completes_an_interrupted_trim_of_backfilled_blocks() {
 
 /// A dated statement is refused unless the pruned time precedes its period.
 #[test]
-#[should_panic(expected = "the pruned time covers backfilled blocks")]
-fn known_issue_a_partial_backfill_does_not_lower_the_pruned_time() {
+fn a_partial_backfill_lowers_the_pruned_time() {
     let model = ChainModel::new(SNAPSHOT_HEIGHT + 10, 20);
-    let path = write_trimmed_directory(&model);
+    let path = write_directory(&model);
+    // The median of three excludes the wrong clock at height 50.
+    let block_time_rule = BlockTimeRule { window: 3, slot_duration_ms: 0 };
+    let prune_history = |retention_blocks| {
+        let config = StoreConfig { block_time_rule, ..build_retention_config(retention_blocks) };
+        let node = Node::start(path.path(), &model, config);
+        node.store.prune_history().unwrap();
+        node.store.get_pruned_time(1..=100).unwrap()
+    };
+    let expected = prune_history(150);
+    prune_history(40);
     let node = Node::start(path.path(), &model, build_retention_config(200));
     complete_backfill(&node.store, &model);
     assert_pruned_below(&node.store, &model, 101);
     let actual = node.store.get_pruned_time(1..=100).unwrap();
-    let start_time_ms = model.get_block(200).block.get_header().timestamp_ms;
-    assert!(actual < start_time_ms, "the pruned time covers backfilled blocks: {actual} >= {start_time_ms}");
+    assert!(actual < model.get_block(200).block.get_header().timestamp_ms);
+    assert_eq!(actual, expected);
 }
 
 #[test]
