@@ -12,4 +12,4 @@
 
 **Cost.** A response that ends at its budget may have read up to 63 blocks in vain.
 
-**Tests.** `statuses_read_the_blocks_of_their_records_concurrently`.
+**Tests.** `statuses_read_the_blocks_of_their_records_concurrently`. `known_issue_scattered_statuses_take_too_many_requests_to_the_store` counts the requests of the remainder: an index page, a head and a chunk for each status. Fewer need another format, and more threads need a measurement on a remote store.

@@ -79,6 +79,20 @@ fn a_diff_replaces_a_second_full_snapshot_that_does_not_fit() {
 }
 
 #[test]
+#[should_panic(expected = "pruning has stopped at the full snapshot")]
+fn known_issue_pruning_stops_on_a_disk_that_fits_only_one_full_snapshot() {
+    let (disk, model) = (Disk::new(), build_large_state_model());
+    let config = StoreConfig { history_retention_blocks: Some(20), ..build_snapshot_config() };
+    let mut node = Node::start(&disk.path, &model, config);
+    node.advance_to_snapshot(&model, 30);
+    disk.set_free_bytes(512 << 10);
+    [60, 90, 120].into_iter().for_each(|height| node.advance_to_snapshot(&model, height));
+    node.store.prune_history().unwrap();
+    let gaps = node.store.list_history_gaps();
+    assert!(gaps[0].end > 31, "pruning has stopped at the full snapshot: {gaps:?}");
+}
+
+#[test]
 fn a_download_takes_the_space_of_the_older_snapshot_but_not_that_of_the_log() {
     let (disk, model) = (Disk::new(), build_large_state_model());
     let mut node = Node::start(&disk.path, &model, build_snapshot_config());

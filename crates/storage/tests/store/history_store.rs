@@ -220,6 +220,36 @@ fn a_batch_of_lookups_ends_each_search_at_its_record() {
     assert!(present_count < absent_count, "{present_count} reads, against {absent_count} for absent ids");
 }
 
+/// A long `mesa check-promises` needs 500 statuses within 820 ms, and a remote store takes 20 ms per request.
+#[test]
+#[should_panic(expected = "500 statuses take at least")]
+fn known_issue_scattered_statuses_take_too_many_requests_to_the_store() {
+    let (model, objects) = (ChainModel::new(1_010, 600).with_receipts_hashes(), MemoryObjects::new(0));
+    let config = HistoryStoreConfig::new(objects.clone());
+    let writer_config = HistoryStoreConfig { is_writer: true, volume_blocks: 333, ..config.clone() };
+    let store_config =
+        StoreConfig { history_store: Some(writer_config), index_memory_entries: 1 << 21, ..build_config() };
+    SteppedNode::start(&model, 0, store_config).finalize_to(&model, 1_000).seal_and_merge();
+    let max_request_count = 820 / 20 * config.read_thread_count as u64;
+    // One thread makes the same requests in every run.
+    let history_store = Some(HistoryStoreConfig { read_thread_count: 1, ..config });
+    let config =
+        StoreConfig { history_store, compute_receipts_hash: Some(compute_receipts_hash), ..build_config() };
+    let reader = SteppedNode::start(&model, 999, config);
+    reader.stepped.run_sealing().unwrap();
+    let entries =
+        (1..=1_000).step_by(2).filter_map(|height| model.get_block(height).block.iter_entries().last());
+    let envelopes = entries.map(|entry| Envelope::peek(entry).unwrap());
+    let nonces = Vec::from_iter(envelopes.map(|envelope| (envelope.wallet, envelope.nonce)));
+    objects.0.lock().request_count = 0;
+    assert!(reader.stepped.store.find_by_nonces(&nonces).iter().all(Result::is_ok));
+    let request_count = objects.0.lock().request_count;
+    assert!(
+        request_count <= max_request_count,
+        "500 statuses take at least {request_count} requests, expected at most {max_request_count}"
+    );
+}
+
 #[test]
 fn the_loss_or_damage_of_any_object_changes_no_answer() {
     let (model, objects) = (ChainModel::new(20, 6), MemoryObjects::new(0));

@@ -1,0 +1,8 @@
+# Pruning stops on a disk that fits only one full snapshot (open)
+
+- **Found by** a model that read the code.
+- **Symptom.** The node writes diffs instead of a second full snapshot, and prunes no block above the full one until its disk is full.
+- **Cause.** Pruning ends at the lowest snapshot, and a full one is removed only after its successor is durable.
+- **Considered, but not built.** Pruning up to the newest diff only delays the end, because no snapshot follows the 32nd diff. Deleting the only snapshot first loses the pruned chain if all validators lose power. A fix must fold the diffs into the full file in place, with a redo record, although its tables move as they grow.
+- **Remedy.** Provide the space of two full snapshots.
+- **Test.** `known_issue_pruning_stops_on_a_disk_that_fits_only_one_full_snapshot`.
