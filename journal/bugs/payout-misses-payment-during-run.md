@@ -35,6 +35,7 @@ The first case now misses its target of 5 s. At 150 ms per transaction, 100,000 
 **Tests.** `transfer_that_supersedes_a_row_stops_the_later_row_that_it_pays`, for a first and a resumed run. `unrelated_transfer_that_supersedes_a_row_costs_no_noop`.
 `payout_proves_every_paid_row` found the last row by its position in a response with several results, and now finds it by its amount.
 
-**Open: beside a busy program.** Its rounds start with `noop`s and are still sent at once. A payment may be sent only after the preceding nonce is confirmed and searched, and a program that submits its next transaction on that same confirmation is always earlier. `known_issue_payout_repeats_a_transfer_of_a_busy_payer` is expected to fail.
+**Open: beside a busy program.** Its rounds start with `noop`s and are still sent at once. A payment may be sent only after the preceding nonce is confirmed and searched, and a program that submits its next transaction on that same confirmation is always earlier.
+The attempt sent the `noop`s, searched up to the last one, and then sent the payments singly. That stopped the double payment, but in 6 of 6 runs of `copies_on_three_machines_beside_a_busy_payer_pay_each_row_once`, all three payouts gave up after 12 rounds without a paid row. It was undone, because no payout could finish beside a program that pays continuously. `known_issue_payout_repeats_a_transfer_of_a_busy_payer` is expected to fail.
 
 **No fix exists** for a settlement or a capture that another wallet sends. It takes no nonce of the payer, no instruction depends on the absence of a payment, and it can execute between the last search and the row.

@@ -197,6 +197,13 @@ pub fn run_command(
             let (lock, mut journals) = directory.open_interrupted(wallet.get_id())?;
             locks.push(lock);
             directory.check_idle(wallet.get_id(), &journals, id)?;
+            // An interrupted payout has not removed the journals of the transfers that its rows repeat.
+            for payout in journals.iter().map(Journal::get_state) {
+                if payout.payout_id.is_some() && directory.chain_id == state.chain_id {
+                    directory.remove_repeated(sender.get_client(), wallet.get_id(), payout, None).await;
+                }
+            }
+            journals.retain(|journal| !matches!(journal.get_path().try_exists(), Ok(false)));
             if let Some(id) = id {
                 journals = select_journals(journals, id);
             }

@@ -12,7 +12,7 @@ use crate::shell::Shell;
 const TRANSFER: &str = "transfer --key alice --to bob --amount 5 --asset EUR";
 
 /// Kills a command whose submission is lost, and returns its transaction id.
-fn interrupt_command(shell: &Shell, arguments: &str) -> String {
+pub fn interrupt_command(shell: &Shell, arguments: &str) -> String {
     let proxy = Proxy::start(&shell.cluster.list_rpc_addresses()[0], None);
     proxy.set_faults(Faults { dropped_method: Some("submitAndWait"), ..Faults::default() });
     let mut command = shell.build_command(&format!("{arguments} --rpc {}", proxy.address));
@@ -158,10 +158,12 @@ fn interrupt_expired(shell: &Shell, transfer: &str) -> String {
 
 #[test]
 fn expired_transfer_resolves_as_its_repetition_on_another_machine() {
-    for (option, expected) in [("", "applied"), ("--reference other", "superseded")] {
+    let other_transfer = format!("{TRANSFER} --reference other");
+    let batch = "transfer-batch --key alice --asset EUR --payment carol,1 --payment bob,5";
+    for (command, expected) in [(TRANSFER, "applied"), (batch, "applied"), (&other_transfer, "superseded")] {
         let shell = Shell::start(1);
         interrupt_expired(&shell, TRANSFER);
-        let id = shell.run_json(&format!("{TRANSFER} {option} --state-dir other"))["id"].take();
+        let id = shell.run_json(&format!("{command} --state-dir other"))["id"].take();
         let report = shell.run_json("resolve --key alice")[0].take();
         assert_eq!([&report["status"], &report["receipt"]["id"]], [&json!(expected), &id]);
     }

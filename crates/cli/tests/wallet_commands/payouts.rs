@@ -18,6 +18,7 @@ use mesa_api::encoding::Base64;
 use mesa_types::{AccountId, Envelope, Instruction, Leg, Slot, TransactionBody, WalletId};
 use serde_json::json;
 
+use crate::interruptions::interrupt_command;
 use crate::proxy::{Faults, Proxy};
 use crate::shell::Shell;
 
@@ -269,6 +270,17 @@ fn interrupted_payout_is_ended_by_resolve_or_by_the_next_command() {
     shell.assert_failure("payout second.csv --key alice", "already shows 1 of the 3 unpaid rows");
     assert_eq!(shell.run_json("payout second.csv --key alice --skip-paid")["paid"], 2);
     assert_eq!(shell.read_balance("bob", "EUR"), "1054321.00");
+}
+
+#[test]
+fn cancelled_transfer_is_not_resolved_after_an_interrupted_payout_of_the_equal_row() {
+    let shell = Shell::start(1);
+    interrupt_command(&shell, "transfer --key alice --to bob --amount 1 --asset EUR --reference a");
+    shell.run_text("wallet skip-nonce --key alice");
+    write_list(&shell, "pay.csv", &["2,1,EUR,a"]);
+    interrupt_payout(&shell, "pay.csv", false);
+    let reports = shell.run_json("resolve --key alice");
+    assert_eq!([&reports[0]["status"], &reports[1]], [&json!("applied"), &json!(null)]);
 }
 
 #[test]
