@@ -1,6 +1,6 @@
 """A worker that pays bob from alice's wallet. `crates/queue/examples/queue_worker.rs` is the same in Rust.
 
-Usage: queue_worker.py {create,open} STORE KEY_FILE RPC_ADDRESS [OLD_ARCHIVE]
+Usage: queue_worker.py {create,open,resume=PAID_ID} STORE KEY_FILE RPC_ADDRESS [OLD_ARCHIVE]
 
 It prints `ready` or an error. Each input line is a JSON list of `[payment_id, amount, is_settlement]`, which
 it submits concurrently. It answers with a list of `[code or error, transaction_id, height]`.
@@ -41,6 +41,8 @@ async def run_worker(action: str, store: str, key_path: str, address: str, *old_
         wallet = await Wallet.open(client, SigningKey.read_file(key_path))
         if action == "create":
             await PaymentQueue.create_store(wallet, store)
+        elif action.startswith("resume="):
+            await PaymentQueue.resume_store(wallet, store, action.removeprefix("resume=").split(","))
         async with await PaymentQueue.open(wallet, store, lease_timeout=1) as queue:
             print("ready", flush=True)
             while line := await asyncio.to_thread(sys.stdin.readline):

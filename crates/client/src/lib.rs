@@ -77,4 +77,4 @@ pub use subscription::Subscription;
 pub use subscription::postings::{PostingBatch, PostingFeed};
 pub use tracker::{TransactionState, TransactionTracker};
 pub use validator_change::{build_approval, check_change};
-pub use wallet::{Revocation, Wallet, add_salt};
+pub use wallet::{Revocation, Wallet, add_salt, generate_salt};

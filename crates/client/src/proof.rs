@@ -19,7 +19,7 @@ use mesa_types::{AccountId, AssetId, BlockResult, Hash, ReceiptList, SequenceId,
 use crate::checks::{peek_transaction, require};
 use crate::result_proof::verify_result;
 use crate::wallet_keys::ProvenWallet;
-use crate::{Client, ClientError, Connection, ProofRoot};
+use crate::{Client, ClientError, Connection, ProofRoot, SignedTransaction};
 
 const CONCURRENT_PROOFS: usize = 256;
 const CONCURRENT_LIST_PROOFS: usize = 8;
@@ -474,6 +474,22 @@ impl Client {
         .await
     }
 
+    /// Returns the transaction that is proven to have consumed `nonce` of `wallet`, on this chain or an earlier one.
+    pub async fn get_verified_nonce_transaction(
+        &self,
+        wallet: WalletId,
+        nonce: u64,
+    ) -> Result<SignedTransaction, ClientError> {
+        let (client, options) = &self.find_nonce_chain(wallet, nonce, ReadOptions::CONFIRMED).await?;
+        client
+            .retry_verified_call(|connection| async move {
+                let record = connection.read(&GetTransactionByNonce { wallet, nonce }, *options).await?.value;
+                let transaction = client.decode_nonce_record(wallet, nonce, record)?;
+                client.read_proven_receipt(&connection, transaction.id, *options).await.map(|_| transaction)
+            })
+            .await
+    }
+
     /// Returns the proven receipt of the transaction in `record`, which must have `nonce` of `wallet`.
     pub(crate) async fn prove_nonce_record(
         &self,
@@ -483,15 +499,25 @@ impl Client {
         record: Option<TransactionRecord>,
         options: ReadOptions,
     ) -> Result<Response<Receipt>, ClientError> {
-        let transaction =
-            record.and_then(|record| peek_transaction(&self.get_genesis().chain_id, &record.transaction.0));
-        let transaction =
-            transaction.filter(|(_, envelope)| (envelope.wallet, envelope.nonce) == (wallet, nonce));
-        let (id, _) = transaction.ok_or_else(|| {
+        self.read_proven_receipt(connection, self.decode_nonce_record(wallet, nonce, record)?.id, options)
+            .await
+    }
+
+    fn decode_nonce_record(
+        &self,
+        wallet: WalletId,
+        nonce: u64,
+        record: Option<TransactionRecord>,
+    ) -> Result<SignedTransaction, ClientError> {
+        let transaction = record.and_then(|record| {
+            let (id, envelope) = peek_transaction(&self.get_genesis().chain_id, &record.transaction.0)?;
+            let is_expected = (envelope.wallet, envelope.nonce) == (wallet, nonce);
+            is_expected.then_some(SignedTransaction { id, envelope, bytes: record.transaction.0 })
+        });
+        transaction.ok_or_else(|| {
             ClientError::InvalidProof(format!(
                 "no transaction with nonce {nonce} of wallet {wallet} was shown"
             ))
-        })?;
-        self.read_proven_receipt(connection, id, options).await
+        })
     }
 }

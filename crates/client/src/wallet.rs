@@ -20,7 +20,7 @@ use mesa_types::{AccountId, AssetId, Envelope, Instruction, SequenceId, Slot, Wa
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-pub use self::client_fields::add_salt;
+pub use self::client_fields::{add_salt, generate_salt};
 use self::reservation::BATCH_LIFETIME;
 pub use self::revocation::Revocation;
 use self::signing::Cosigner;
@@ -46,6 +46,8 @@ pub struct Wallet {
     sequence: SequenceId,
     fee_account: AccountId,
     hold_fee: u64,
+    /// It replaces the random salt of each transaction.
+    salt: Option<u32>,
     /// Whether the fee account could not pay a scheduled higher fee when the last exit was signed.
     lacks_increased_fee: AtomicBool,
     /// With its fee account.
@@ -105,6 +107,7 @@ impl Wallet {
             sequence: SequenceId { wallet: id, is_trade },
             fee_account,
             hold_fee: 0,
+            salt: None,
             lacks_increased_fee: false.into(),
             sponsor: None,
             cosigners: Vec::new(),
@@ -152,6 +155,20 @@ impl Wallet {
     /// Makes each later `place_hold` pay at least `fee`. A wallet with many long holds needs more than the required fee.
     pub fn set_hold_fee(&mut self, fee: u64) {
         self.hold_fee = fee;
+    }
+
+    /// Gives each later transaction `salt` from [`generate_salt`], by which its signer can recognize it on the chain. Two
+    /// processes with one salt can take one execution for their own, so at most one of them may submit at a time.
+    pub fn set_salt(&mut self, salt: u32) {
+        self.salt = Some(salt);
+    }
+
+    /// Proves the next wallet nonce in a confirmed state. This wallet does not adopt it.
+    pub async fn read_wallet_nonce(&self) -> Result<u64, ClientError> {
+        let sequence = SequenceId { wallet: self.id, is_trade: false };
+        Ok(Box::pin(self.client.get_verified_nonce(sequence, self.fee_account, ReadOptions::CONFIRMED))
+            .await?
+            .value)
     }
 
     /// Returns the wallet id.

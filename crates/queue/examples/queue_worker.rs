@@ -31,6 +31,8 @@ async fn run_worker(arguments: &[String]) -> anyhow::Result<()> {
         Wallet::open(client, key_file.wallet.context("the key has no wallet")?, key_file.key).await?;
     if action == "create" {
         PaymentQueue::create_store(&wallet, store).await?;
+    } else if let Some(paid_ids) = action.strip_prefix("resume=") {
+        PaymentQueue::resume_store(&wallet, store, &Vec::from_iter(paid_ids.split(','))).await?;
     }
     let options = QueueOptions { lease_timeout: Duration::from_secs(1) };
     let queue = PaymentQueue::open(wallet, store, options).await?;

@@ -13,6 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::checkpoint::{check_rounds, check_store, follow_other_payers};
 use crate::progress::Progress;
 use crate::round::{Resolutions, group_payments, resolve_bindings, submit_bindings};
 use crate::store::{Binding, Ending};
@@ -92,16 +93,24 @@ async fn dispatch_payments(
     doubts_version: bool,
 ) -> Result<Infallible, QueueError> {
     // An earlier lease may have ended with nonces that were assigned and never stored.
-    let wallet = Arc::new(worker.wallet.copy_with_chain_nonce().await?);
+    let mut wallet = worker.wallet.copy_with_chain_nonce().await?;
     let resolutions = resolve_bindings(&wallet, worker.store.read_open_bindings().await?).await?;
-    worker.store.record_resolutions(&worker.lease_token, &resolutions).await?;
+    worker.store.record_resolutions(&worker.lease_token, &resolutions, 0).await?;
+    let salt = Box::pin(check_store(worker, &wallet, progress)).await?;
+    wallet.set_salt(salt);
     progress.lock().finish_step();
     if doubts_version {
         worker.doubt_rules_version().await;
     }
-    let dispatcher = Dispatcher { worker, wallet, progress, contention: Mutex::default() };
+    let dispatcher =
+        Dispatcher { worker, wallet: wallet.into(), salt, progress, contention: Mutex::default() };
     let (sender, receiver) = mpsc::channel(MAX_OPEN_ROUNDS);
-    Ok(tokio::try_join!(dispatcher.start_rounds(sender), dispatcher.record_rounds(receiver))?.0)
+    Ok(tokio::try_join!(
+        dispatcher.start_rounds(sender),
+        dispatcher.record_rounds(receiver),
+        follow_other_payers(worker)
+    )?
+    .0)
 }
 
 /// Tracks the competition with other payers on the wallet. A busy one almost always has the next nonce pending, so a
@@ -129,6 +138,7 @@ type RoundResult = (Result<Resolutions, QueueError>, Instant, OwnedSemaphorePerm
 struct Dispatcher<'a> {
     worker: &'a Worker,
     wallet: Arc<Wallet>,
+    salt: u32,
     progress: &'a Mutex<Progress>,
     contention: Mutex<Contention>,
 }
@@ -201,7 +211,11 @@ impl Dispatcher<'_> {
                     Ending::Excluded { .. } => contention.has_unbound_payment = true,
                 }
             }
-            self.worker.store.record_resolutions(&self.worker.lease_token, &resolutions).await?;
+            let checked_nonce = Box::pin(check_rounds(self.worker, self.salt, &resolutions)).await?;
+            self.worker
+                .store
+                .record_resolutions(&self.worker.lease_token, &resolutions, checked_nonce)
+                .await?;
             start_times.iter().for_each(|start_time| self.progress.lock().finish_round(start_time.elapsed()));
             self.worker.new_outcomes.notify_one();
         }

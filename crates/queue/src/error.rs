@@ -21,6 +21,13 @@ pub enum QueueError {
          look up the payee's account again, and submit the payment with a new id"
     )]
     PaymentAbandoned { payment_id: String },
+    #[error("payment {payment_id:?} was passed to resume_store as paid, and its outcome is not stored")]
+    OutcomeForgotten { payment_id: String },
+    #[error(
+        "the queue has stopped, because its store lacks its executed transaction {transaction_id}, as after a restore; \
+         find the ids that were paid since the backup, and pass them to resume_store"
+    )]
+    StoreIncomplete { transaction_id: TransactionId },
     #[error("the queue's store belongs to chain {stored}, expected {expected} or a chain that it continues")]
     WrongChain { stored: ChainId, expected: ChainId },
     #[error("{0}")]

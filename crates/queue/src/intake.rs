@@ -46,7 +46,7 @@ pub(crate) async fn run_intake(worker: Arc<Worker>, mut receiver: mpsc::Receiver
         }
         match intake.process_requests(&mut requests).await {
             Ok(()) => {}
-            Err(error @ QueueError::WrongChain { .. }) => {
+            Err(error @ (QueueError::WrongChain { .. } | QueueError::StoreIncomplete { .. })) => {
                 for request in requests.drain(..).chain(intake.waiting.drain().flat_map(|(_, list)| list)) {
                     request.reply.send(Err(error.clone())).ok();
                 }
@@ -119,7 +119,7 @@ impl Intake {
         }
         for request in requests.drain(..count) {
             match stored_instructions.get(&request.payment_id) {
-                Some(stored) if *stored != request.terms.instruction => {
+                Some(stored) if !stored.is_empty() && *stored != request.terms.instruction => {
                     let error =
                         QueueError::TermsChanged { payment_id: request.payment_id, stored: stored.clone() };
                     request.reply.send(Err(error)).ok();

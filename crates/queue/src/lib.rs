@@ -3,6 +3,7 @@
 //! Each worker inserts its payments into the store and reads their outcomes from it. The worker with the lease signs and
 //! sends for all. `docs/payment-queue.md` is the manual, and `journal/payment-queue.md` has the safety argument.
 
+mod checkpoint;
 mod database;
 mod dispatcher;
 mod error;
@@ -15,6 +16,7 @@ mod succession;
 mod terms;
 mod warnings;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -99,11 +101,15 @@ impl Worker {
         self.wallet.get_client().get_genesis().chain_id
     }
 
-    /// Fails if another worker has moved the store to a successor chain.
+    /// Fails if another worker has moved the store to a successor chain, or has stopped the queue.
     async fn read_state(&self) -> Result<QueueState, QueueError> {
         let (state, expected) = (self.store.read_state().await?, self.get_chain_id());
         if state.chain_id != expected {
             return Err(QueueError::WrongChain { stored: state.chain_id, expected });
+        }
+        if let Some(transaction_id) = state.missing_transaction_id {
+            self.store.clear_last_binding();
+            return Err(QueueError::StoreIncomplete { transaction_id });
         }
         Ok(state)
     }
@@ -123,6 +129,19 @@ impl Worker {
     }
 }
 
+/// Opens the store at `location`, and moves it to the chain of `wallet`.
+async fn open_on_chain(wallet: &Wallet, location: &str, lock_timeout: Duration) -> Result<Store, QueueError> {
+    let chain_id = wallet.get_client().get_genesis().chain_id;
+    let store = Store::open(location, wallet.get_id(), chain_id, lock_timeout).await?;
+    loop {
+        let stored = store.read_state().await?.chain_id;
+        if stored == chain_id {
+            return Ok(store);
+        }
+        Box::pin(succession::move_store(wallet, &store, stored)).await?;
+    }
+}
+
 /// One worker of a queue. Its methods may run concurrently. Dropping it is as safe as [`Self::close`], but the other
 /// workers then wait for its lease to time out.
 pub struct PaymentQueue {
@@ -137,7 +156,24 @@ impl PaymentQueue {
     /// empty store pays every id again.
     pub async fn create_store(wallet: &Wallet, store: &str) -> Result<(), QueueError> {
         let chain_id = wallet.get_client().get_genesis().chain_id;
-        Store::create(store, wallet.get_id(), chain_id, QueueOptions::default().lease_timeout).await
+        let nonce = wallet.read_wallet_nonce().await?;
+        Store::create(store, wallet.get_id(), nonce, chain_id, QueueOptions::default().lease_timeout).await
+    }
+
+    /// Lets a queue continue after [`QueueError::StoreIncomplete`]. It never sends any of `paid_ids`. Call it once, and
+    /// never when a worker starts: each forgotten id that `paid_ids` lacks is paid again.
+    pub async fn resume_store(
+        wallet: &Wallet,
+        store: &str,
+        paid_ids: &[impl AsRef<str>],
+    ) -> Result<(), QueueError> {
+        let paid_ids = BTreeSet::from_iter(paid_ids.iter().map(AsRef::as_ref));
+        paid_ids.iter().try_for_each(|payment_id| terms::check_payment_id(payment_id))?;
+        let store = open_on_chain(wallet, store, QueueOptions::default().lease_timeout).await?;
+        let chain_id = wallet.get_client().get_genesis().chain_id;
+        let result = store.resume_queue(chain_id, wallet.read_wallet_nonce().await?, &paid_ids).await;
+        store.close().await;
+        result
     }
 
     /// Opens the existing queue of `wallet`. `store` is the path of an SQLite file, or a `postgres://` URL. A client of a
@@ -151,15 +187,7 @@ impl PaymentQueue {
         check_input(rules_version >= MIN_RULES_VERSION, || {
             format!("the chain has rules version {rules_version}, expected at least {MIN_RULES_VERSION}")
         })?;
-        let chain_id = client.get_genesis().chain_id;
-        let store = Store::open(store, wallet.get_id(), chain_id, lease_timeout).await?;
-        loop {
-            let stored = store.read_state().await?.chain_id;
-            if stored == chain_id {
-                break;
-            }
-            Box::pin(succession::move_store(&wallet, &store, stored)).await?;
-        }
+        let store = open_on_chain(&wallet, store, lease_timeout).await?;
         let worker = Arc::new(Worker {
             wallet,
             store,

@@ -41,12 +41,15 @@ pub(crate) fn group_payments(
     groups
 }
 
+pub(crate) fn decode_transaction(
+    wallet: &Wallet,
+    binding: &Binding,
+) -> Result<SignedTransaction, ClientError> {
+    SignedTransaction::decode(&wallet.get_client().get_genesis().chain_id, binding.encoding.clone().into())
+}
+
 fn decode_transactions(wallet: &Wallet, bindings: &[Binding]) -> Result<Vec<SignedTransaction>, ClientError> {
-    let chain_id = &wallet.get_client().get_genesis().chain_id;
-    bindings
-        .iter()
-        .map(|binding| SignedTransaction::decode(chain_id, binding.encoding.clone().into()))
-        .collect()
+    bindings.iter().map(|binding| decode_transaction(wallet, binding)).collect()
 }
 
 pub(crate) fn pair_resolutions(
@@ -60,9 +63,10 @@ pub(crate) fn pair_resolutions(
                 let codes = codes.map_err(|error| ClientError::InvalidResponse(error.to_string()))?;
                 Ending::Executed(Execution { slot: context.slot, height: context.height, codes })
             }
-            Resolution::Superseded(_) | Resolution::Expired(_) => {
-                Ending::Excluded { height: resolution.get_context().height }
-            }
+            Resolution::Superseded(_) | Resolution::Expired(_) => Ending::Excluded {
+                height: resolution.get_context().height,
+                is_superseded: matches!(resolution, Resolution::Superseded(_)),
+            },
         };
         Ok((binding, ending))
     };

@@ -1,6 +1,7 @@
 //! The queue's durable state. Each commit is atomic, and its number of statements does not depend on that of the
 //! payments.
 
+mod checkpoint;
 #[cfg(test)]
 mod tests;
 
@@ -8,7 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::str::FromStr;
 use std::time::Duration;
 
+use mesa_client::generate_salt;
 use mesa_types::{ChainId, Code, Instruction, Slot, TransactionId, WalletId};
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -37,6 +40,10 @@ fn build_outcome_update(executions: &[(&Binding, &Execution)]) -> Statement {
         (binding.transaction_id, slot.0, height, format_json(codes))
     });
     Statement::new("record_outcomes", [encode_json(Vec::from_iter(rows))]).expect_rows(executions.len())
+}
+
+fn build_checkpoint_insertion(nonce: u64) -> Statement {
+    Statement::new("insert_checkpoint", [Integer(generate_salt().into()), Integer(nonce as i64)])
 }
 
 fn list_executions(resolutions: &[(Binding, Ending)]) -> Vec<(&Binding, &Execution)> {
@@ -68,6 +75,8 @@ pub(crate) struct QueueState {
     pub lease_token: String,
     /// Why a dispatcher last gave up its lease. Empty once a transaction has executed since.
     pub last_error: String,
+    /// Set once the queue has stopped.
+    pub missing_transaction_id: Option<TransactionId>,
 }
 
 /// A stored transaction, and the payments that are bound to it in the order of its results.
@@ -91,19 +100,22 @@ pub(crate) enum Ending {
     /// A finalized block at or below `height` proves that it has not executed and never will.
     Excluded {
         height: u64,
+        is_superseded: bool,
     },
 }
 
 /// A payment id with its final result.
 pub(crate) type PaymentResult = (String, Result<PaymentOutcome, QueueError>);
 
-pub(crate) struct Store(Database);
+/// The binding is the latest that this worker has stored. If the store loses it, no further one is stored.
+pub(crate) struct Store(Database, Mutex<Option<Binding>>);
 
 impl Store {
-    /// Creates the tables for `wallet` on `chain_id`, and fails if they exist.
+    /// Creates the tables for `wallet` on `chain_id`, and fails if they exist. `nonce` is the wallet's next one.
     pub(crate) async fn create(
         location: &str,
         wallet: WalletId,
+        nonce: u64,
         chain_id: ChainId,
         lock_timeout: Duration,
     ) -> Result<(), QueueError> {
@@ -115,6 +127,7 @@ impl Store {
             ["create_payments", "index_payments", "create_transactions", "index_transactions"]
                 .map(|name| Statement::new(name, [])),
         );
+        statements.push(build_checkpoint_insertion(nonce));
         let is_created =
             !database.locate_store(wallet, chain_id).await? && database.commit_statements(statements).await?;
         database.close().await;
@@ -142,7 +155,7 @@ impl Store {
                 return Err(QueueError::InvalidInput(message));
             }
         }
-        let store = Self(database);
+        let store = Self(database, None.into());
         let stored_wallet = store.read_state().await?.wallet;
         if stored_wallet != i64::from(wallet.0) {
             let message = format!("the queue's store belongs to wallet {stored_wallet}, expected {wallet}");
@@ -156,10 +169,19 @@ impl Store {
     }
 
     pub(crate) async fn read_state(&self) -> Result<QueueState, QueueError> {
-        let row = self.0.fetch_rows::<(_, String, _, _, _)>(Statement::new("read_state", [])).await?.pop();
-        let (wallet, chain_id, revision, lease_token, last_error) =
+        let row =
+            self.0.fetch_rows::<(_, String, _, _, _, String)>(Statement::new("read_state", [])).await?.pop();
+        let (wallet, chain_id, revision, lease_token, last_error, missing_id) =
             row.ok_or_else(|| QueueError::from_store("mesa_queue is empty, expected one row"))?;
-        Ok(QueueState { wallet, chain_id: parse_text(&chain_id)?, revision, lease_token, last_error })
+        let missing_transaction_id = (!missing_id.is_empty()).then(|| parse_text(&missing_id)).transpose()?;
+        Ok(QueueState {
+            wallet,
+            chain_id: parse_text(&chain_id)?,
+            revision,
+            lease_token,
+            last_error,
+            missing_transaction_id,
+        })
     }
 
     /// Returns the transactions of `chain_id` that no block up to `confirmed_height` has ended.
@@ -179,6 +201,7 @@ impl Store {
         previous: ChainId,
         successor: ChainId,
         confirmed_height: u64,
+        final_nonce: u64,
         resolutions: &[(Binding, Ending)],
     ) -> Result<(), QueueError> {
         let kept = list_executions(resolutions);
@@ -197,6 +220,7 @@ impl Store {
         let kept_ids = Vec::from_iter(kept.iter().map(|(binding, _)| binding.transaction_id));
         let statements = vec![
             Statement::new("change_chain", [encode_text(previous), encode_text(successor)]).expect_rows(1),
+            Statement::new("lower_checkpoint", [Integer(final_nonce as i64)]),
             Statement::new("mark_lost_outcomes", [encode_text(previous), Integer(confirmed_height as i64)]),
             Statement::new("reopen_transactions", [encode_json(kept_ids)]),
             build_outcome_update(&kept),
@@ -262,6 +286,7 @@ impl Store {
             for (payment_index, payment_id) in payments.filter(|(_, id)| is_selected(id, &row_id)) {
                 let result = match (recovery_status.as_str(), codes.get(payment_index)) {
                     ("abandoned", _) => Err(QueueError::PaymentAbandoned { payment_id: payment_id.clone() }),
+                    ("forgotten", _) => Err(QueueError::OutcomeForgotten { payment_id: payment_id.clone() }),
                     ("", Some(&code)) => {
                         Ok(PaymentOutcome { code, chain_id, transaction_id, payment_index, slot, height })
                     }
@@ -386,22 +411,31 @@ impl Store {
         });
         let payment_count = bindings.iter().map(|binding| binding.payment_ids.len()).sum();
         let statements = vec![
-            Statement::new("renew_lease", [encode_text(token)]).expect_rows(1),
+            Statement::new("renew_lease_if_stored", [encode_text(token), self.encode_last_id()])
+                .expect_rows(1),
             Statement::new("insert_transactions", [encode_json(Vec::from_iter(rows)), encode_text(chain_id)]),
             Statement::new("bind_payments", [encode_payment_pairs(bindings)]).expect_rows(payment_count),
         ];
-        check_lease(self.0.commit_statements(statements).await?)
+        if !self.0.commit_statements(statements).await? {
+            return Err(QueueError::from_store(
+                "another worker has taken the lease, or the store has lost a commit",
+            ));
+        }
+        *self.1.lock() = bindings.last().cloned();
+        Ok(())
     }
 
-    /// Records how each transaction ended, and unbinds the payments of the excluded ones.
+    /// Records how each transaction ended, unbinds the payments of the excluded ones, and raises the checkpoint to
+    /// `checked_nonce`.
     pub(crate) async fn record_resolutions(
         &self,
         token: &str,
         resolutions: &[(Binding, Ending)],
+        checked_nonce: u64,
     ) -> Result<(), QueueError> {
         let (executions, mut excluded, mut rows) = (list_executions(resolutions), Vec::new(), Vec::new());
         for (binding, ending) in resolutions {
-            if let Ending::Excluded { height } = ending {
+            if let Ending::Excluded { height, .. } = ending {
                 excluded.push(binding);
                 rows.push((binding.transaction_id, height));
             }
@@ -416,6 +450,7 @@ impl Store {
                 .push(Statement::new("record_exclusions", [encode_json(&rows)]).expect_rows(rows.len()));
             statements.push(Statement::new("unbind_payments", [encode_payment_pairs(excluded)]));
         }
+        statements.extend((checked_nonce > 0).then(|| self.build_checkpoint_update(token, checked_nonce)));
         check_lease(self.0.commit_statements(statements).await?)
     }
 }

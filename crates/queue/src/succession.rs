@@ -54,7 +54,16 @@ pub(crate) async fn move_store(wallet: &Wallet, store: &Store, stored: ChainId) 
             resolutions.extend(pair_resolutions(vec![binding], vec![Resolution::Executed(proven)])?);
         }
     }
+    // The successor assigns the nonces of the lost blocks again.
+    let final_nonce =
+        archive.get_verified_final_wallet(wallet.get_id()).await?.value.map_or(0, |record| record.nonce);
     store
-        .change_chain(stored, wallet.get_client().get_genesis().chain_id, confirmed_height, &resolutions)
+        .change_chain(
+            stored,
+            wallet.get_client().get_genesis().chain_id,
+            confirmed_height,
+            final_nonce,
+            &resolutions,
+        )
         .await
 }

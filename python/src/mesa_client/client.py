@@ -34,7 +34,7 @@ from .subscription_sockets import SocketPool
 from .tracker import TransactionTracker
 from .transactions import SignedTransaction
 from .validator_sets import ValidatorSet, require_proof
-from .verifier import Verifier, compute_record_id
+from .verifier import Verifier, decode_record
 
 __all__ = ["Client", "ClientOptions", "ReadOptions"]
 
@@ -460,12 +460,19 @@ class Client:
                 nonce=nonce,
             )
         except RpcError as error:
-            is_before_genesis = error.name == "history_unavailable" and error.is_permanent
-            if not (is_before_genesis and self.endpoints.options.old_archives):
-                raise
-            if not (predecessor := await self.connect_predecessor()):
-                raise
+            predecessor = await self._connect_earlier_chain(error)
         return await predecessor._find_nonce_record(wallet, nonce, {})
+
+    async def _connect_earlier_chain(self, error: RpcError) -> Self:
+        """Returns the predecessor if it may have the record that `error` denies, or raises `error`."""
+        is_before_genesis = error.name == "history_unavailable" and error.is_permanent
+        if (
+            is_before_genesis
+            and self.endpoints.options.old_archives
+            and (predecessor := await self.connect_predecessor())
+        ):
+            return predecessor
+        raise error
 
     async def build_capture(self, hold: models.Hold, amount: int) -> instructions.Instruction:
         """Builds the capture of `amount`, with the reference of the transaction that placed `hold`."""
@@ -666,15 +673,28 @@ class Client:
         self, wallet: int | str, nonce: int, **options: Unpack[ReadOptions]
     ) -> Response[models.Receipt]:
         """Returns the proven receipt of the transaction that consumed `nonce` of `wallet`."""
-        wallet = self.parse_wallet(wallet)
+        return (await self._prove_nonce(self.parse_wallet(wallet), nonce, options))[1]
 
-        async def read_receipt(connection: Connection, params: Mapping[str, Any]) -> Response[models.Receipt]:
+    async def _prove_nonce_transaction(self, wallet: int, nonce: int) -> SignedTransaction:
+        """Returns the transaction that is proven to have consumed `nonce`, on this or an earlier chain."""
+        try:
+            return (await self._prove_nonce(wallet, nonce, {"commitment": "confirmed"}))[0]
+        except RpcError as error:
+            predecessor = await self._connect_earlier_chain(error)
+        return await predecessor._prove_nonce_transaction(wallet, nonce)
+
+    async def _prove_nonce(
+        self, wallet: int, nonce: int, options: ReadOptions
+    ) -> tuple[SignedTransaction, Response[models.Receipt]]:
+        async def read_receipt(
+            connection: Connection, params: Mapping[str, Any]
+        ) -> tuple[SignedTransaction, Response[models.Receipt]]:
             response = await self._call_checked(
                 connection, "getTransactionByNonce", params, Response[TransactionRecord | None]
             )
-            transaction_id = compute_record_id(self.genesis.chain_id, wallet, nonce, response.value)
+            found = decode_record(self.genesis.chain_id, wallet, nonce, response.value)
             read_options = {name: params[name] for name in ("commitment", "minContextSlot")}
-            return await self.verifier.read_receipt(connection, {"id": transaction_id, **read_options})
+            return found, await self.verifier.read_receipt(connection, {"id": found.id, **read_options})
 
         params = _add_options({"wallet": wallet, "nonce": nonce}, options)
         return await self._retry_verified_read(params, read_receipt)

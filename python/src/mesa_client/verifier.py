@@ -45,12 +45,14 @@ _CONCURRENT_PROOFS = 64
 _FORBIDDEN_CODE = 3005
 
 
-def compute_record_id(chain_id: str, wallet: int, nonce: int, record: TransactionRecord | None) -> str:
-    """Computes the id of the transaction in `record`, which must have `nonce` of `wallet`."""
+def decode_record(
+    chain_id: str, wallet: int, nonce: int, record: TransactionRecord | None
+) -> SignedTransaction:
+    """Decodes the transaction in `record`, which must have `nonce` of `wallet`."""
     with contextlib.suppress(ValueError):
         found = SignedTransaction.decode(chain_id, record.transaction if record else b"")
         if (found.wallet, found.nonce) == (wallet, nonce):
-            return found.id
+            return found
     raise InvalidProofError(f"no transaction with nonce {nonce} of wallet {wallet} was shown")
 
 
@@ -262,7 +264,7 @@ class Verifier:
         check_response(chain_id, method, params, other)
         require(other.value is not None or not is_superseded, f"{subject} its nonce is unconsumed")
         if other.value is not None:
-            other_id = compute_record_id(chain_id, transaction.wallet, transaction.nonce, other.value)
+            other_id = decode_record(chain_id, transaction.wallet, transaction.nonce, other.value).id
             require(other_id != transaction.id, f"{subject} it executed")
             if is_superseded:
                 await self._read_receipt(connection, other_id, context)

@@ -16,12 +16,21 @@ const RESERVATION_BASE: u32 = 1 << 31;
 /// Adds a random salt. Two processes that sign the same payment with the same nonce then get different ids, so that
 /// they cannot both take one execution for their own.
 pub fn add_salt(body: &mut TransactionBody) {
-    add_client_fields(body, 0, false);
+    add_client_fields(body, generate_salt(), 0, false);
 }
 
-/// Adds a salt and `reserved_nonce_count`. `prefers_fields` is [`crate::ClientOptions::uses_transaction_version_3`].
-pub(super) fn add_client_fields(body: &mut TransactionBody, reserved_nonce_count: u16, prefers_fields: bool) {
-    let salt = rand::random_range(FIRST_SALT..=u32::MAX);
+/// Returns a random salt.
+pub fn generate_salt() -> u32 {
+    rand::random_range(FIRST_SALT..=u32::MAX)
+}
+
+/// Adds `salt` and `reserved_nonce_count`. `prefers_fields` is [`crate::ClientOptions::uses_transaction_version_3`].
+pub(super) fn add_client_fields(
+    body: &mut TransactionBody,
+    salt: u32,
+    reserved_nonce_count: u16,
+    prefers_fields: bool,
+) {
     if prefers_fields || body.get_min_execution_version() >= TRADE_NONCE_RULES_VERSION {
         body.client_fields = Some(ClientFields { salt, reserved_nonce_count });
         return;
@@ -33,6 +42,16 @@ pub(super) fn add_client_fields(body: &mut TransactionBody, reserved_nonce_count
 }
 
 impl SignedTransaction {
+    /// Returns the salt, unless the transaction has none or this release cannot decode it.
+    pub fn get_salt(&self) -> Option<u32> {
+        let body = Transaction::decode(&self.bytes).ok()?.body;
+        let declared_salt = body.reads.iter().rev().find_map(|resource| match resource {
+            Resource::Asset(AssetId(salt @ FIRST_SALT..)) => Some(*salt),
+            _ => None,
+        });
+        body.client_fields.map(|fields| fields.salt).or(declared_salt)
+    }
+
     /// Returns how many of the following nonces the transaction reserves for its batch.
     pub fn get_reserved_count(&self) -> u64 {
         let Ok(Transaction { body, .. }) = Transaction::decode(&self.bytes) else { return 0 };
@@ -70,13 +89,14 @@ mod tests {
                     fee_account: AccountId(0),
                 };
                 let mut body = TransactionBody::new(envelope, ShortList::default(), instruction.clone());
-                add_client_fields(&mut body, count, prefers_fields);
+                add_client_fields(&mut body, generate_salt(), count, prefers_fields);
                 let (id, bytes) = body.encode_signed(&ChainId::ZERO, |_, _| Zeroable::zeroed());
                 SignedTransaction { id, envelope, bytes: bytes.into() }
             };
             let transactions = [0, 0, 2047].map(sign_body);
             assert_eq!(transactions.each_ref().map(SignedTransaction::get_reserved_count), [0, 0, 2047]);
             assert_eq!(transactions[0].bytes[0], expected_version);
+            assert_ne!(transactions[0].get_salt(), transactions[1].get_salt());
             assert_ne!(transactions[0].id, transactions[1].id);
         }
     }

@@ -8,7 +8,7 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(60);
 async fn open_store(directory: &tempfile::TempDir, wallet: u32) -> Result<Store, QueueError> {
     let path = directory.path().join("50% of a queue?.db");
     if !path.exists() {
-        Store::create(path.to_str().unwrap(), WalletId(wallet), ChainId::ZERO, LOCK_TIMEOUT).await?;
+        Store::create(path.to_str().unwrap(), WalletId(wallet), 0, ChainId::ZERO, LOCK_TIMEOUT).await?;
     }
     let store = Store::open(path.to_str().unwrap(), WalletId(wallet), ChainId::ZERO, LOCK_TIMEOUT).await;
     assert!(path.exists());
@@ -46,10 +46,10 @@ async fn a_payment_has_one_binding_even_for_the_holder_of_the_lease() {
     assert_eq!(store.read_open_bindings().await.unwrap(), first);
     assert_eq!(store.select_payments("first", ChainId::ZERO, 9).await.unwrap().len(), 1);
 
-    let superseded = [(first[0].clone(), Ending::Excluded { height: 1 })];
-    store.record_resolutions("first", &superseded).await.unwrap();
+    let superseded = [(first[0].clone(), Ending::Excluded { height: 1, is_superseded: true })];
+    store.record_resolutions("first", &superseded, 0).await.unwrap();
     store.bind_payments("first", ChainId::ZERO, &second).await.unwrap();
-    store.record_resolutions("first", &superseded).await.unwrap_err();
+    store.record_resolutions("first", &superseded, 0).await.unwrap_err();
     assert_eq!(store.read_open_bindings().await.unwrap(), second);
     assert_eq!(store.select_payments("first", ChainId::ZERO, 9).await.unwrap(), []);
 }
@@ -63,7 +63,11 @@ async fn a_worker_that_has_lost_the_lease_commits_nothing() {
     store.renew_lease("first").await.unwrap_err();
     store.bind_payments("first", ChainId::ZERO, &[build_binding(2, &["b"])]).await.unwrap_err();
     store
-        .record_resolutions("first", &[(bindings[0].clone(), Ending::Excluded { height: 1 })])
+        .record_resolutions(
+            "first",
+            &[(bindings[0].clone(), Ending::Excluded { height: 1, is_superseded: true })],
+            0,
+        )
         .await
         .unwrap_err();
     store.release_lease("first", "an error").await.unwrap();

@@ -5,17 +5,20 @@ the manual, and `journal/payment-queue.md` has the safety argument.
 """
 
 from .errors import (
+    OutcomeForgottenError,
     OutcomeLostError,
     OutcomePendingError,
     PaymentAbandonedError,
     StoreChainError,
     StoreError,
+    StoreIncompleteError,
     TermsChangedError,
 )
 from .queue import PaymentQueue
 from .store import PaymentOutcome
 
 __all__ = [
+    "OutcomeForgottenError",
     "OutcomeLostError",
     "OutcomePendingError",
     "PaymentAbandonedError",
@@ -23,5 +26,6 @@ __all__ = [
     "PaymentQueue",
     "StoreChainError",
     "StoreError",
+    "StoreIncompleteError",
     "TermsChangedError",
 ]

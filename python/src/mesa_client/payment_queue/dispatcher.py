@@ -8,6 +8,7 @@ import time
 from ..errors import RpcError
 from ..instructions import noop
 from ..wallet import Wallet
+from .checkpoint import check_round, check_store, follow_other_payers
 from .errors import StoreError
 from .intake import Intake, wait_for_event
 from .progress import Progress
@@ -108,6 +109,8 @@ class Dispatcher:
         info = await self._wallet.client._read_signing_wallet(self._wallet.id)
         wallet, store = self._wallet._copy_for_sequence(self._wallet._uses_trade_nonces, info), self._store
         await store.record_resolutions(await resolve_bindings(wallet, await store.read_open_bindings()))
+        await check_store(wallet, store, self._progress)
+        tasks.create_task(follow_other_payers(wallet, store))
         self._progress.finish_step()
         if self._doubts_version:
             # A node may have overstated the version, so batches pause until the next reading.
@@ -146,6 +149,6 @@ class Dispatcher:
         self._has_unbound_payment |= not all(executions)
         if any(executions):
             self._retry_count = 0
-        await self._store.record_resolutions(resolutions)
+        await self._store.record_resolutions(resolutions, await check_round(wallet, self._store, resolutions))
         self._progress.finish_round(time.monotonic() - start_time)
         self._intake.has_work.set()

@@ -45,6 +45,26 @@ class PaymentAbandonedError(MesaError):
         )
 
 
+class OutcomeForgottenError(MesaError):
+    """The payment id was passed to `resume_store`, so it is never sent."""
+
+    def __init__(self, payment_id: str) -> None:
+        super().__init__(
+            f"payment {payment_id!r} was passed to resume_store as paid, and its outcome is not stored"
+        )
+
+
+class StoreIncompleteError(MesaError):
+    """The store lacks a transaction that the queue has executed, so the queue has stopped."""
+
+    def __init__(self, transaction_id: str) -> None:
+        super().__init__(
+            f"the queue has stopped, because its store lacks its executed transaction {transaction_id}, as "
+            "after a restore; find the ids that were paid since the backup, and pass them to resume_store"
+        )
+        self.transaction_id = transaction_id
+
+
 class StoreChainError(MesaError):
     """The store belongs to a successor of the client's chain, or to an unrelated chain."""
 

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import itertools
 
-from .errors import StoreChainError, StoreError, StoreValueError, TermsChangedError
+from .errors import StoreChainError, StoreError, StoreIncompleteError, StoreValueError, TermsChangedError
 from .store import POLL_SECONDS, RETRY_DELAY_SECONDS, PaymentOutcome, PaymentResults, Store
 from .terms import PaymentRow
 
@@ -74,7 +74,7 @@ class Intake:
                     await self._store_requests(
                         list(itertools.islice(self._requests.items(), _MAX_INSERT_COUNT))
                     )
-            except StoreChainError as error:
+            except (StoreChainError, StoreIncompleteError) as error:
                 self.fail_calls(error)
             except StoreError as error:
                 self.last_error = str(error)
@@ -112,7 +112,7 @@ class Intake:
         for reply, (payment_id, instruction, _) in requests:
             if self._requests.pop(reply, None) is None or reply.done():
                 continue
-            if (stored := stored_instructions.get(payment_id, instruction)) == instruction:
+            if (stored := stored_instructions.get(payment_id) or instruction) == instruction:
                 self._waiting.setdefault(payment_id, set()).add(reply)
             else:
                 _send_reply(reply, TermsChangedError(payment_id, stored))

@@ -3,23 +3,31 @@
 import asyncio
 import contextlib
 import os
+from collections.abc import Iterable
 from typing import Self
 
 from ..errors import MesaError
 from ..instructions import Instruction
 from ..wallet import Wallet
+from .checkpoint import read_wallet_nonce
 from .database import create_database
 from .dispatcher import BATCH_RULES_VERSION, Dispatcher
 from .errors import OutcomePendingError, StoreError
 from .intake import Intake
 from .store import PaymentOutcome, Store
 from .succession import move_store
-from .terms import VERSION_5_TAGS, encode_payment
+from .terms import VERSION_5_TAGS, check_payment_id, encode_payment
 
 _MIN_RULES_VERSION = 3
 """The first with references of 64 bytes."""
 _CLOSED_MESSAGE = "the queue is closed; repeat the call on an open one"
 _DEFAULT_LEASE_SECONDS = 2
+
+
+async def _open_on_chain(wallet: Wallet, store: Store) -> None:
+    await store.open_tables(wallet.id)
+    while (stored := (await store.read_state()).chain_id) != store.chain_id:
+        await move_store(wallet, store, stored)
 
 
 class PaymentQueue:
@@ -39,7 +47,27 @@ class PaymentQueue:
         """
         database = create_database(os.fspath(store), _DEFAULT_LEASE_SECONDS)
         try:
-            await Store(database, wallet.client.genesis.chain_id).create_tables(wallet.id)
+            await Store(database, wallet.client.genesis.chain_id).create_tables(
+                wallet.id, await read_wallet_nonce(wallet)
+            )
+        finally:
+            await database.close()
+
+    @staticmethod
+    async def resume_store(wallet: Wallet, store: str | os.PathLike[str], paid_ids: Iterable[str]) -> None:
+        """Lets a queue continue after `StoreIncompleteError`. It never sends any of `paid_ids`.
+
+        Call it once, and never when a worker starts: each forgotten id that `paid_ids` lacks is paid again.
+        """
+        if isinstance(paid_ids, str):
+            raise TypeError("paid_ids is a str, expected a list of ids")
+        sorted_ids = sorted(set(paid_ids))
+        for payment_id in sorted_ids:
+            check_payment_id(payment_id)
+        database = create_database(os.fspath(store), _DEFAULT_LEASE_SECONDS)
+        try:
+            await _open_on_chain(wallet, opened := Store(database, wallet.client.genesis.chain_id))
+            await opened.resume_queue(await read_wallet_nonce(wallet), sorted_ids)
         finally:
             await database.close()
 
@@ -58,9 +86,7 @@ class PaymentQueue:
         queue = cls(wallet, opened, lease_timeout)
         try:
             await queue._check_rules_version(_MIN_RULES_VERSION)
-            await opened.open_tables(wallet.id)
-            while (stored := (await opened.read_state()).chain_id) != opened.chain_id:
-                await move_store(wallet, opened, stored)
+            await _open_on_chain(wallet, opened)
         except BaseException:
             await opened.database.close()
             raise

@@ -44,6 +44,7 @@ CREATE TABLE mesa_transactions (
     codes TEXT,
     -- Empty, 'lost' if a recovery lost its block, or 'abandoned' for a row with a random id and without a transaction,
     -- which ends unexecuted payments of an earlier chain. A row with height 0 and no transaction ends malformed payments.
+    -- One with 'forgotten' ends the payments that `resume_store` was given. Their instruction can be empty.
     recovery_status TEXT NOT NULL DEFAULT '',
     -- A JSON array.
     payment_ids TEXT NOT NULL,
@@ -54,11 +55,45 @@ CREATE TABLE mesa_transactions (
 -- name: index_transactions
 CREATE INDEX mesa_transaction_revisions ON mesa_transactions (revision)
 
+-- name: insert_checkpoint
+-- The checkpoint is a row that no query of version 0.4.0 selects, so both versions can share a store.
+-- Its `slot` is the salt of this store's transactions. The store has each of them that executed with a nonce below
+-- its `height`. Its `recovery_status` is the id of one that it lacks, which stops the queue, or is empty.
+INSERT INTO mesa_transactions (transaction_id, chain_id, revision, slot, height, payment_ids)
+VALUES ('checkpoint', '', -2, $1, $2, '[]') ON CONFLICT DO NOTHING
+
+-- name: read_checkpoint
+SELECT slot, height FROM mesa_transactions WHERE transaction_id = 'checkpoint'
+
+-- name: raise_checkpoint
+UPDATE mesa_transactions SET height = $3 WHERE transaction_id = 'checkpoint' AND height < $3
+AND EXISTS (SELECT 1 FROM mesa_queue WHERE lease_token = $1)
+AND EXISTS (SELECT 1 FROM mesa_transactions WHERE transaction_id = $2)
+
+-- name: lower_checkpoint
+UPDATE mesa_transactions SET height = $1 WHERE transaction_id = 'checkpoint' AND height > $1
+
+-- name: stop_queue
+UPDATE mesa_transactions SET recovery_status = $1 WHERE transaction_id = 'checkpoint'
+
+-- name: resume_queue
+UPDATE mesa_transactions SET recovery_status = '', height = $1 WHERE transaction_id = 'checkpoint'
+
+-- name: bind_forgotten_payments
+UPDATE mesa_payments SET transaction_id = $2 WHERE payment_id {in_list} AND NOT EXISTS (
+    SELECT 1 FROM mesa_transactions WHERE transaction_id = mesa_payments.transaction_id AND codes IS NOT NULL
+)
+
+-- name: read_transaction_ids
+SELECT transaction_id FROM mesa_transactions WHERE transaction_id {in_list}
+
 -- name: read_version
 SELECT version FROM mesa_queue
 
 -- name: read_state
-SELECT wallet, chain_id, revision, lease_token, last_error FROM mesa_queue
+SELECT wallet, chain_id, revision, lease_token, last_error,
+    COALESCE((SELECT recovery_status FROM mesa_transactions WHERE transaction_id = 'checkpoint'), '')
+FROM mesa_queue
 
 -- name: insert_payments
 INSERT INTO mesa_payments (payment_id, instruction, resources, chain_id)
@@ -80,6 +115,13 @@ UPDATE mesa_queue SET revision = revision + 1, lease_token = $1 WHERE revision =
 
 -- name: renew_lease
 UPDATE mesa_queue SET revision = revision + 1 WHERE lease_token = $1
+
+-- name: renew_lease_if_stored
+UPDATE mesa_queue SET revision = revision + 1
+WHERE lease_token = $1 AND EXISTS (SELECT 1 FROM mesa_transactions WHERE transaction_id = $2)
+
+-- name: revoke_lease
+UPDATE mesa_queue SET revision = revision + 1, lease_token = '', last_error = ''
 
 -- name: renew_lease_and_clear_error
 UPDATE mesa_queue SET revision = revision + 1, last_error = '' WHERE lease_token = $1

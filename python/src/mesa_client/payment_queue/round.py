@@ -37,13 +37,13 @@ def group_payments(rows: list[PaymentRow], cosigner_count: int, *, uses_batches:
     return groups
 
 
-def _decode_transaction(client: Client, binding: Binding) -> SignedTransaction:
+def decode_transaction(client: Client, binding: Binding) -> SignedTransaction:
     return SignedTransaction.decode(client.genesis.chain_id, binding.encoding)
 
 
 async def _connect_signed_chain(client: Client, binding: Binding) -> Client:
     """Returns a client of the chain for which `binding` was signed."""
-    while _decode_transaction(client, binding).id != binding.transaction_id:
+    while decode_transaction(client, binding).id != binding.transaction_id:
         if not (predecessor := await client.connect_predecessor()):
             raise StoreError(f"the encoding of transaction {binding.transaction_id} has another id")
         client = predecessor
@@ -66,15 +66,15 @@ async def _prove_end(
     if tip := client.verifier.committee.tip:
         return Exclusion(tip.height)
     if nonce_receipt:
-        return Exclusion((await client.get_verified_receipt(nonce_receipt.id)).context.height)
-    expiry_slot = _decode_transaction(client, binding).expiry_slot
+        return Exclusion((await client.get_verified_receipt(nonce_receipt.id)).context.height, True)
+    expiry_slot = decode_transaction(client, binding).expiry_slot
     return Exclusion((await client.get_verified_wallet_count(min_context_slot=expiry_slot)).context.height)
 
 
 async def resolve_bindings(wallet: Wallet, bindings: list[Binding]) -> Resolutions:
     """Resolves transactions that may have been sent, also to a chain that has ended."""
     resolutions = await wallet.resolve_transactions(
-        [_decode_transaction(wallet.client, item) for item in bindings]
+        [decode_transaction(wallet.client, item) for item in bindings]
     )
     results = [
         (binding, await _prove_end(wallet.client, binding, resolution.receipt))
@@ -92,7 +92,7 @@ async def submit_bindings(wallet: Wallet, bindings: list[Binding]) -> Resolution
     """
     slots = []
     for outcome in await wallet.submit_transactions(
-        [_decode_transaction(wallet.client, item) for item in bindings]
+        [decode_transaction(wallet.client, item) for item in bindings]
     ):
         if isinstance(outcome, Refused):
             raise RpcError(outcome.error)

@@ -7,8 +7,16 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
+from ..transactions import generate_salt
 from .database import Database, Statement
-from .errors import OutcomeLostError, PaymentAbandonedError, StoreChainError, StoreError
+from .errors import (
+    OutcomeForgottenError,
+    OutcomeLostError,
+    PaymentAbandonedError,
+    StoreChainError,
+    StoreError,
+    StoreIncompleteError,
+)
 from .terms import PaymentRow
 
 SCHEMA_VERSION = 1
@@ -16,6 +24,7 @@ POLL_SECONDS = 0.002
 """How often a worker that expects a change reads the store."""
 RETRY_DELAY_SECONDS = 0.5
 _LOST_LEASE_MESSAGE = "another worker has taken the lease"
+_CHECKPOINT_ID = "checkpoint"
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,6 +52,8 @@ class QueueState(NamedTuple):
     revision: int
     lease_token: str
     last_error: str
+    missing_transaction_id: str
+    """Empty unless the queue has stopped."""
 
 
 class Binding(NamedTuple):
@@ -63,10 +74,11 @@ class Exclusion(NamedTuple):
     """A finalized block at or below `height` proves that a transaction has not executed and never will."""
 
     height: int
+    is_superseded: bool = False
 
 
 Resolutions = list[tuple[Binding, Execution | Exclusion]]
-PaymentResults = Iterator[tuple[str, PaymentOutcome | OutcomeLostError | PaymentAbandonedError]]
+PaymentResults = Iterator[tuple[str, PaymentOutcome | Exception]]
 
 
 def _encode_json(value: object) -> str:
@@ -94,9 +106,10 @@ def _build_outcome_update(executions: Sequence[tuple[Binding, Execution]]) -> St
 
 def _iter_results(rows: list[Any]) -> PaymentResults:
     for transaction_id, chain_id, slot, height, codes, recovery_status, payment_ids in rows:
-        if recovery_status == "abandoned":
+        if recovery_status in ("abandoned", "forgotten"):
+            error_type = PaymentAbandonedError if recovery_status == "abandoned" else OutcomeForgottenError
             for payment_id in json.loads(payment_ids):
-                yield payment_id, PaymentAbandonedError(payment_id)
+                yield payment_id, error_type(payment_id)
             continue
         payments = zip(json.loads(payment_ids), json.loads(codes), strict=True)
         for index, (payment_id, code) in enumerate(payments):
@@ -111,12 +124,15 @@ class Store:
 
     def __init__(self, database: Database, chain_id: str) -> None:
         self.database, self.chain_id, self.lease_token = database, chain_id, secrets.token_hex(16)
+        self.last_binding: Binding | None = None
+        """The latest that this worker has stored. If the store loses it, no further one is stored."""
 
-    async def create_tables(self, wallet: int) -> None:
-        """Raises if the store exists."""
+    async def create_tables(self, wallet: int, nonce: int) -> None:
+        """Raises if the store exists. `nonce` is the wallet's next one."""
         names = "create_payments", "index_payments", "create_transactions", "index_transactions"
         insertion = Statement("insert_queue", (SCHEMA_VERSION, wallet, self.chain_id), 1)
         statements = [Statement("lock_schema"), Statement("create_queue"), insertion, *map(Statement, names)]
+        statements.append(Statement("insert_checkpoint", (generate_salt(), nonce)))
         is_present = await self.database.locate_store(wallet, self.chain_id)
         if is_present or not await self.database.create_tables(statements):
             raise ValueError("the queue's store exists already; call create_store once, and then only open")
@@ -140,10 +156,56 @@ class Store:
         return QueueState(*rows[0])
 
     async def read_checked_state(self) -> QueueState:
-        """Raises if another worker has moved the store to a successor chain."""
+        """Raises if another worker has moved the store to a successor chain, or has stopped the queue."""
         if (state := await self.read_state()).chain_id != self.chain_id:
             raise StoreChainError(state.chain_id, self.chain_id)
+        if state.missing_transaction_id:
+            self.last_binding = None
+            raise StoreIncompleteError(state.missing_transaction_id)
         return state
+
+    async def open_checkpoint(self, chain_nonce: int) -> tuple[int, int]:
+        """Returns the salt and the first unchecked nonce. A store of 0.4.0 starts at `chain_nonce`."""
+        while not (rows := await self.database.fetch_rows("read_checkpoint")):
+            await self.database.execute_statement("insert_checkpoint", generate_salt(), chain_nonce)
+        return rows[0][0], rows[0][1]
+
+    def _get_last_id(self) -> str:
+        return self.last_binding.transaction_id if self.last_binding else _CHECKPOINT_ID
+
+    async def raise_checkpoint(self, nonce: int) -> None:
+        """Has no effect without the lease, or if the store lacks `last_binding`."""
+        await self.database.execute_statement(
+            "raise_checkpoint", self.lease_token, self._get_last_id(), nonce
+        )
+
+    async def find_missing_id(self, transaction_ids: Sequence[str]) -> str | None:
+        """Returns the first of `transaction_ids` that the store lacks."""
+        if not transaction_ids:
+            return None
+        rows = await self.database.fetch_rows("read_transaction_ids", _encode_json(transaction_ids))
+        stored_ids = {row[0] for row in rows}
+        return next((item for item in transaction_ids if item not in stored_ids), None)
+
+    async def stop_queue(self, missing_transaction_id: str) -> None:
+        await self.database.commit_statements(
+            [Statement("revoke_lease"), Statement("stop_queue", [missing_transaction_id])]
+        )
+
+    async def resume_queue(self, chain_nonce: int, paid_ids: Sequence[str]) -> None:
+        """Ends each of `paid_ids` that has no outcome, and moves the checkpoint to `chain_nonce`."""
+        row_id, encoded_ids = secrets.token_hex(32), _encode_json(paid_ids)
+        payments = _encode_json([(payment_id, "", "") for payment_id in paid_ids])
+        codes = _encode_json(["applied"] * len(paid_ids))
+        await self.database.commit_statements(
+            [
+                Statement("revoke_lease"),
+                Statement("insert_payments", (payments, self.chain_id)),
+                Statement("insert_rejection", (row_id, codes, "forgotten", encoded_ids)),
+                Statement("bind_forgotten_payments", (encoded_ids, row_id)),
+                Statement("resume_queue", [chain_nonce]),
+            ]
+        )
 
     async def read_unsettled_bindings(self, chain_id: str, confirmed_height: int) -> list[Binding]:
         """Returns the transactions of `chain_id` that no block up to `confirmed_height` has ended."""
@@ -152,7 +214,11 @@ class Store:
         )
 
     async def change_chain(
-        self, previous_id: str, confirmed_height: int, kept: Sequence[tuple[Binding, Execution]]
+        self,
+        previous_id: str,
+        confirmed_height: int,
+        final_nonce: int,
+        kept: Sequence[tuple[Binding, Execution]],
     ) -> None:
         """Moves the store from the chain `previous_id`, unless another worker has moved it.
 
@@ -168,6 +234,7 @@ class Store:
         await self.database.commit_statements(
             [
                 Statement("change_chain", (previous_id, self.chain_id), 1),
+                Statement("lower_checkpoint", [final_nonce]),
                 Statement("mark_lost_outcomes", (previous_id, confirmed_height)),
                 Statement("reopen_transactions", [_encode_json([item.transaction_id for item, _ in kept])]),
                 _build_outcome_update(kept),
@@ -263,15 +330,21 @@ class Store:
             (item.transaction_id, _encode_json(item.payment_ids), item.encoding.hex()) for item in bindings
         ]
         payment_count = sum(len(item.payment_ids) for item in bindings)
-        await self._commit_with_lease(
+        if not await self.database.commit_statements(
             [
+                Statement("renew_lease_if_stored", (self.lease_token, self._get_last_id()), 1),
                 Statement("insert_transactions", (_encode_json(rows), self.chain_id)),
                 Statement("bind_payments", [_encode_payment_pairs(bindings)], payment_count),
             ]
-        )
+        ):
+            raise StoreError(f"{_LOST_LEASE_MESSAGE}, or the store has lost a commit")
+        self.last_binding = bindings[-1]
 
-    async def record_resolutions(self, resolutions: Resolutions) -> None:
-        """Records how each transaction ended, and unbinds the payments of the excluded ones."""
+    async def record_resolutions(self, resolutions: Resolutions, checked_nonce: int = 0) -> None:
+        """Records how each transaction ended, and unbinds the payments of the excluded ones.
+
+        It also raises the checkpoint to `checked_nonce`.
+        """
         statements, renewal = [], "renew_lease"
         if executions := [(binding, end) for binding, end in resolutions if isinstance(end, Execution)]:
             statements, renewal = [_build_outcome_update(executions)], "renew_lease_and_clear_error"
@@ -281,4 +354,8 @@ class Store:
                 Statement("record_exclusions", [_encode_json(rows)], len(rows)),
                 Statement("unbind_payments", [_encode_payment_pairs(binding for binding, _ in exclusions)]),
             ]
+        if checked_nonce:
+            statements.append(
+                Statement("raise_checkpoint", (self.lease_token, self._get_last_id(), checked_nonce))
+            )
         await self._commit_with_lease(statements, renewal)

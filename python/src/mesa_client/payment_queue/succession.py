@@ -67,4 +67,6 @@ async def move_store(wallet: Wallet, store: Store, stored: str) -> None:
             for binding in bindings
             if not binding.encoding and await _is_executed(archive, binding, confirmed_height)
         ]
-    await store.change_chain(stored, confirmed_height, kept)
+    # The successor assigns the nonces of the lost blocks again.
+    final_nonce = (await archive._read_signing_wallet(wallet.id)).nonce if tip.height else 0
+    await store.change_chain(stored, confirmed_height, final_nonce, kept)

@@ -97,13 +97,17 @@ class PaymentRow(NamedTuple):
         return Instruction(bytes.fromhex(self.instruction), writes, reads)
 
 
-def encode_payment(payment_id: str, instruction: Instruction) -> PaymentRow:
+def check_payment_id(payment_id: str) -> None:
     if not isinstance(payment_id, str):
         raise TypeError(f"payment_id is {payment_id!r}, expected a str")
     if not 1 <= (id_length := len(payment_id.encode())) <= _MAX_PAYMENT_ID_BYTES:
         raise ValueError(f"payment_id has {id_length} bytes, expected 1 to {_MAX_PAYMENT_ID_BYTES}")
     if _CONTROL_CHARACTER.search(payment_id):
         raise ValueError(f"payment_id is {payment_id!r}, expected no control character")
+
+
+def encode_payment(payment_id: str, instruction: Instruction) -> PaymentRow:
+    check_payment_id(payment_id)
     if not (encoding := instruction.encoding):
         raise ValueError("instruction has 0 bytes, expected at least its tag")
     if encoding[0] not in _PERMITTED_TAGS:
