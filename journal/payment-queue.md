@@ -19,7 +19,7 @@ That matters for correctness once. After a disaster recovery, the commit that mo
 The same commit replaces the outcomes above the predecessor's last confirmed block with [those of the kept blocks](bugs/queue-outcomes-of-a-kept-fork.md).
 Each payment also stores the chain of the worker that submitted it. A dispatcher that finds an unbound payment of another chain binds it to a final row without a transaction, and its callers get `PaymentAbandoned`.
 
-The assumptions are that the store [keeps its commits](bugs/restored-queue-store.md), and that the blocks which a recovery keeps do not conflict with a finalized block. No client can do without the second: a fork could hold both a superseded transaction and its replacement. In every other case, the queue reports what the kept blocks did.
+The assumptions are that the store keeps its commits, or else that the queue [detects the loss](bugs/restored-queue-store.md), and that the blocks which a recovery keeps do not conflict with a finalized block. No client can do without the second: a fork could hold both a superseded transaction and its replacement. In every other case, the queue reports what the kept blocks did.
 
 ## Options
 

@@ -6,8 +6,9 @@
 
 **Cause.** Errors named a node by its address as given.
 
-**Fix.** Errors omit a URL's user, password and query. The path stays, because it tells the nodes behind one proxy apart.
+**Fix.** Errors and logs show only a URL's scheme, host and port. The first fix kept the path, which can be an API key, and took a password with an unescaped `/` or `?` for the host. An address with an `@` after its apparent host, or with a port that is not a number, now shows only its scheme.
+Python's URL parser and PostgreSQL driver printed such a password as an invalid port. Gateways and validators logged the addresses in their configurations.
 
-**Cost.** None.
+**Cost.** Messages no longer tell apart the nodes behind one proxy's paths.
 
-**Test.** `errors_omit_the_password_and_the_query_of_a_url`, `test_an_error_omits_the_password_and_the_query`, and "an error has no secret of a gateway's URL".
+**Test.** `errors_show_only_the_host_of_a_url`, `python/tests/test_credentials.py`, and "an error has no secret of a gateway's URL". The nodes' logs have no test.

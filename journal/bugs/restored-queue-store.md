@@ -1,6 +1,6 @@
 # A restored store pays the forgotten payments again
 
-**Found by** a model's reading of the manual, which states the limit. **It is open**, with two fixes still to try.
+**Found by** a model's reading of the manual, which states the limit.
 
 ## Why no queue can both pay and not pay again
 
@@ -9,15 +9,31 @@ The stores are equal. The ledgers are equal too, apart from random salts, becaus
 So the queue acts alike in both, although it must pay in the second and must not in the first.
 Only an idempotency key per payment that the ledger checks separates them. That is a new rules version. A search for a key in the history does not suffice, because nodes prune, and a forgotten transaction can still be pending.
 
-## Still to try: stop after a restore
+## Fix: stop after a restore
 
-A queue can refuse all work once it finds that its store has forgotten a transaction. This entry first dismissed that, because no detection is perfect. A model's second reading refuted the argument: the usual restore is detectable, and a stop lets the operator reconcile before anything is paid twice. Neither design was built.
+This entry first dismissed a stop, because no detection is perfect. A model's second reading refuted that: the usual restore is detectable, and a stop lets the operator reconcile before anything is paid twice.
 
-| Design | Gap or cost |
+Each store has a random salt, which all its transactions carry, and a checkpoint: the nonce below which it has each of them that executed. A restore rolls the checkpoint back with the rest.
+
+| Check | Case |
 | --- | --- |
-| Mark the queue's salts. On taking the lease, read the wallet's transactions above the store's highest nonce, and stop at a marked one that the store lacks | Pruned history must stop the queue too. Pending transactions need a wait of one transaction lifetime. Those of 0.4.0 have no mark |
-| An option that only this queue pays from the wallet, so that any unknown consumed nonce stops it | It cannot be the default, because other programs may pay from the wallet |
+| A new dispatcher proves each nonce from the checkpoint on, and looks up those with the salt | A restore with new workers, also across a disaster recovery, which lowers the checkpoint to the last kept nonce |
+| Each binding commits only if the store still has the worker's previous one. Otherwise the worker ends that transaction, and repeats the first check | A failover under a running worker, whose lease the replica still has |
+| A transaction that supersedes one of the queue is looked up too | A second copy of the store, such as the old primary |
 
-A revision below one that the worker has seen is not enough, because a restore usually restarts the workers.
+The stop is stored, so every worker fails its calls. `resume_store` ends it, and takes the ids that were paid. Without that list it would pay the ids that callers had submitted again before the stop.
+The checkpoint is a row of `mesa_transactions` that no query of 0.4.0 selects. A new table would need the privilege to create one, and a new schema version would stop the old workers.
 
-**Test.** `test_known_issue_restored_store_pays_again` is expected to fail.
+Rejected:
+
+- A mark in some bits of the salt. Another program's random salt would match it, and two queues of one wallet would stop each other.
+- A mark as another declared read. It changes the size and the fee of a full batch.
+- Proving every foreign nonce during a lease. A busy payer would outrun the proofs. The lease holder instead raises the checkpoint every 5 s, because only it signs for the store.
+- Stopping when the revision falls. An idle queue would stop for a lost renewal, and a restore usually restarts the workers.
+- Waiting one transaction lifetime at each takeover, which would make a takeover last 30 s instead of 2 s.
+
+**Remaining limits.** No check sees a forgotten transaction that is still pending when its signer has gone, one of 0.4.0, or one from a store whose backup has no checkpoint yet. A node that replays an old nonce can shorten the first check. The third then finds the first forgotten transaction, unless another payer's precedes it. Two copies that run together can each pay before one is superseded.
+
+**Cost.** One more statement per recorded round, one proof of the nonce per takeover and per 5 s, and two lookups per superseded transaction. A new dispatcher needs two or three lookups for each transaction that others sent while no worker ran, and waits for an archive or `resume_store` if those are pruned. A foreign transaction has the salt with a probability of 2^-32. The speed was not measured again.
+
+**Tests.** `python/tests/test_queue_restores.py`, with both languages' workers, on SQLite and PostgreSQL.

@@ -6,19 +6,33 @@ import pytest
 from conftest import Cluster
 from test_known_issues import run_command
 
-from mesa_client import Client, ClientOptions
+from mesa_client import Client, ClientOptions, Wallet
 from mesa_client.errors import MesaError
+from mesa_client.payment_queue import PaymentQueue
 
 
 @pytest.mark.parametrize("scheme", ["http", "https", "ftp"])
-async def test_an_error_omits_the_password_and_the_query(cluster: Cluster, scheme: str) -> None:
+async def test_an_error_shows_only_the_host(cluster: Cluster, scheme: str) -> None:
     host = cluster.addresses[0].rpartition("://")[2]
-    address = f"{scheme}://bank:dummy-1@{host}/?key=dummy-2"
-    with pytest.raises(MesaError) as caught:
-        await Client.connect([address], ClientOptions(chain_id="ab" * 32, retry_timeout=0.1))
-    text = "".join(traceback.format_exception(caught.value))
-    assert f"{scheme}://{host}/" in text
-    assert "dummy" not in text
+    for location, expected in [
+        (f"bank:dummy-1@{host}/?key=dummy-2", f"{host}/..."),
+        (f"{host}/dummy-1", f"{host}/..."),
+        (f"127.0.0.1:dummy-1/dummy-2@{host}", "..."),
+        (f"127.0.0.1:dummy-1?dummy-2@{host}", "..."),
+        (f"{host}/dummy-1@{host}", "..."),
+    ]:
+        with pytest.raises(MesaError) as caught:
+            options = ClientOptions(chain_id="ab" * 32, retry_timeout=0.1)
+            await Client.connect([f"{scheme}://{location}"], options)
+        text = "".join(traceback.format_exception(caught.value))
+        assert f"{scheme}://{expected}" in text
+        assert "dummy" not in text
+
+
+async def test_an_error_omits_the_password_of_a_store(alice: Wallet) -> None:
+    with pytest.raises(ValueError) as caught:
+        await PaymentQueue.open(alice, "postgres://127.0.0.1:dummy-1/dummy-2@127.0.0.1/payments")
+    assert "dummy" not in str(caught.value)
 
 
 def test_help_of_audit_hides_the_rpc_password(cluster: Cluster) -> None:

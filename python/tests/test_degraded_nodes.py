@@ -1,11 +1,13 @@
 """One node's slot sets no deadline, and its failure does not hide another node's answer."""
 
+import asyncio
 import itertools
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import pytest
-from conftest import Cluster
+from conftest import Cluster, run_cluster
 from test_faults import open_wallet
 
 from mesa_client import RpcError
@@ -45,3 +47,17 @@ async def test_most_useful_error_is_reported_in_any_order_of_failing_nodes(clust
             proxies[1 - index].alter_message = inject_error(other)
             with pytest.raises(RpcError, match=f"^{expected['message']}"):
                 await wallet.client.get_slot()
+
+
+async def test_old_slot_sets_no_deadline(tmp_path: Path) -> None:
+    def report_first_slot(method: str, message: Any) -> None:
+        if method == "getSlot":
+            message["result"]["value"] = message["result"]["context"]["slot"] = 1
+
+    with run_cluster(tmp_path / "mesa-data", 1, "slot_duration_ms=10") as cluster:
+        async with await cluster.connect() as client:
+            while (slot := await client.get_slot()) < 600:  # noqa: ASYNC110
+                await asyncio.sleep(0.1)
+        async with open_wallet(cluster, 1) as (wallet, [proxy]):
+            proxy.alter_message = report_first_slot
+            assert await wallet.client.estimate_slot_after(0) >= slot

@@ -215,3 +215,42 @@ async def test_hold_and_balance_of_an_ended_chain(cluster: Cluster, alice: Walle
             proxy.alterations["getAccountProof"] = lambda proof: proof.update(old_proof["value"])
             with pytest.raises(InvalidProofError, match="precedes the chain's last block"):
                 await predecessor.get_verified_balance(BOB_EUR)
+
+
+async def test_capture_takes_no_reference_of_another_wallets_hold(cluster: Cluster, bob: Wallet) -> None:
+    async with open_wallet(cluster, 1) as (alice, [proxy]):
+        expiry_slot = await alice.client.estimate_slot_after(600)
+        await alice.execute_instruction(instructions.place_hold(ALICE_EUR, BOB_EUR, 7, expiry_slot, "INV-1"))
+        await bob.execute_instruction(instructions.place_hold(BOB_USD, ALICE_USD, 7, expiry_slot, "OTHER"))
+        [hold] = [hold async for hold in alice.client.iter_holds(BOB_EUR)]
+        proxy.alterations["getBalances"] = lambda accounts: accounts[0].update(wallet=bob.id)
+        with pytest.raises(LookupError, match="has placed no hold"):
+            await alice.client.build_capture(hold, 7)
+
+
+async def test_omitted_trade_sequence_comes_from_another_node(cluster: Cluster, alice: Wallet) -> None:
+    key = SigningKey(bytes(32), alice.id)
+    await alice.execute_instructions(
+        [instructions.grant_trade_key(key.public_key), instructions.deposit(0, ALICE_USD, 100)]
+    )
+    async with open_wallet(cluster, 2, hedge_delay=None) as (first_wallet, proxies):
+        proxies[0].alterations["getAccountProof"] = lambda proof: proof.pop("tradeSequence", None)
+        for _ in range(2):
+            first_wallet.client.endpoints.active_index = 0
+            wallet = await Wallet.open(first_wallet.client, key)
+            assert is_applied(await wallet.execute_instruction(instructions.replace_quotes(0, [])))
+
+
+async def test_confirmed_read_waits_for_no_overstated_outcome_slot(cluster: Cluster) -> None:
+    slot_offset, min_slots = 1_000_000, []
+
+    def overstate_slot(method: str, message: Any) -> None:
+        if method == "submitAndWait":
+            message["result"]["context"]["slot"] += slot_offset
+
+    async with open_wallet(cluster, 1) as (wallet, [proxy]):
+        proxy.alter_message = overstate_slot
+        proxy.alter_request = lambda request: min_slots.append(request["params"].get("minContextSlot") or 0)
+        assert is_applied(await wallet.execute_instruction(PAYMENT, "confirmed"))
+        await wallet.client.get_slot(commitment="confirmed")
+    assert max(min_slots) < slot_offset

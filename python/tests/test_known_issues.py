@@ -2,7 +2,6 @@
 
 import asyncio
 import base64
-import contextlib
 import json
 import os
 import struct
@@ -10,23 +9,18 @@ import subprocess
 import time
 import urllib.error
 import urllib.request
-from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any
 
 from blake3 import blake3
 from conftest import PROGRAM, Cluster, run_cluster
 from known_issues import KnownIssueError, known_issue
-from nacl.signing import SigningKey as Ed25519Key
-from test_faults import BOB_EUR, BOB_USD, INITIAL_BALANCE, TEST_TIMEOUT_SECONDS, Proxy
+from test_faults import BOB_EUR, BOB_USD, INITIAL_BALANCE, TEST_TIMEOUT_SECONDS
 from test_successors import run_proxy
-from websockets.asyncio.server import ServerConnection, serve
 
 from mesa_client import Client, ClientOptions, SigningKey, Wallet, instructions, is_applied
-from mesa_client.keys import build_signed_message
 
 BOB, CAROL = 2, 3
-HEIGHT_DOMAIN = 9
 SEAT_TREE_DEPTH = 16
 PRIVATE_TUNING = ["rpc.access=private"]
 
@@ -137,116 +131,19 @@ def test_known_issue_export_omits_a_former_customers_last_payment(cluster: Clust
         raise KnownIssueError("the export has succeeded without a debit that was made under the guardian")
 
 
-def settle_row(cluster: Cluster) -> str:
-    """Returns the id of a settlement that pays `rows.csv`, and keeps Alice's nonce and balance."""
-    legs = "--leg carol,alice,50,EUR --leg alice,bob,50,EUR"
-    run_command(cluster, f"settle create deal.json {legs} --sender carol --reference INV-1")
-    for name in "alice", "carol":
-        run_command(cluster, f"settle sign deal.json --key {name} --yes")
-    (cluster.directory.parent / "rows.csv").write_text(f"wallet,amount,asset,reference\n{BOB},50,EUR,INV-1\n")
-    settlement_id: str = json.loads(run_command(cluster, "settle submit deal.json --output json").stdout)[
-        "id"
-    ]
-    assert settlement_id in run_command(cluster, "payout rows.csv --key alice", check=False).stderr
-    return settlement_id
-
-
-def omit_record(proxy: Proxy, transaction_id: str) -> None:
-    def alter_message(method: str, message: Any) -> None:
-        if method == "getHistory" and "result" in message:
-            page = message["result"]["value"]
-            page["items"] = [record for record in page["items"] if record["receipt"]["id"] != transaction_id]
-
-    proxy.alter_message = alter_message
-
-
-@contextlib.asynccontextmanager
-async def run_unsigned_release(cluster: Cluster, index: int) -> AsyncIterator[str]:
-    """Yields the URL of validator `index` as in release 0.4.0, which signs each height and no response."""
-    seed = json.loads((cluster.directory / f"validator-{index}/key.json").read_text())["seed"]
-
-    async def relay_messages(client: ServerConnection) -> None:
-        nonces: dict[int, bytes] = {}
-
-        def replace_nonce(request: Any) -> None:
-            request.pop("challenge", None)
-            if request["method"] == "getSignedHeight":
-                nonces[request["id"]] = bytes.fromhex(request["params"]["nonce"])
-                request["params"]["nonce"] = "00" * 32
-
-        def sign_height(method: str, message: Any) -> None:
-            if method == "getSignedHeight" and "result" in message:
-                context, value = message["result"]["context"], message["result"]["value"]
-                position = struct.pack("<?Q", context["commitment"] == "finalized", context["height"])
-                content = nonces[message["id"]] + position + bytes.fromhex(value["blockId"])
-                digest = blake3(content, key=bytes.fromhex(cluster.chain_id)).digest()
-                signed = Ed25519Key(bytes.fromhex(seed)).sign(build_signed_message(HEIGHT_DOMAIN, digest))
-                value["signature"] = signed.signature.hex()
-
-        proxy = Proxy(cluster.addresses[index], alter_request=replace_nonce, alter_message=sign_height)
-        await proxy.relay_messages(client)
-
-    async with serve(relay_messages, "127.0.0.1", 0) as server:
-        yield f"http://127.0.0.1:{next(iter(server.sockets)).getsockname()[1]}"
-
-
 @known_issue
-async def test_known_issue_relay_poses_as_a_validator_of_release_0_4_0(tmp_path: Path) -> None:
-    """Validator 0's operator has two listed addresses. The second relays to the correct validator 1."""
-    with run_cluster(tmp_path / "mesa-data", 4, "slot_duration_ms=20") as cluster:
-        settlement_id = settle_row(cluster)
-        async with (
-            run_unsigned_release(cluster, 0) as faulty_validator,
-            run_unsigned_release(cluster, 1) as correct_validator,
-            run_proxy(faulty_validator) as first,
-            run_proxy(correct_validator) as relay,
-        ):
-            for proxy in first, relay:
-                omit_record(proxy, settlement_id)
-            command = f"payout rows.csv --key alice --state-dir other --rpc {first.address},{relay.address}"
-            result = await asyncio.to_thread(run_command, cluster, command, check=False)
-        if await read_bobs_credit(cluster) == 2 * 5000:
-            raise KnownIssueError("one validator of four has made the payout pay INV-1 again")
-        assert "listed validators confirm" in result.stderr
+async def test_known_issue_understated_height_makes_a_payout_refuse(cluster: Cluster) -> None:
+    run_command(cluster, "transfer --key alice --to bob --asset EUR --amount 50 --reference INV-1")
+    (cluster.directory.parent / "rows.csv").write_text(f"wallet,amount,reference\n{BOB},50,INV-1\n")
 
+    def understate_height(method: str, message: Any) -> None:
+        if method == "getWallet":
+            message["result"]["context"]["height"] = 0
 
-@known_issue
-async def test_known_issue_trusted_node_omits_a_payment(cluster: Cluster) -> None:
-    settlement_id = settle_row(cluster)
     async with run_proxy(cluster.addresses[0]) as proxy:
-        omit_record(proxy, settlement_id)
-        command = f"payout rows.csv --key alice --state-dir other --trust-node --rpc {proxy.address}"
+        proxy.alter_message = understate_height
+        command = f"payout rows.csv --key alice --asset EUR --pay-again=2 --trust-node --rpc {proxy.address}"
         result = await asyncio.to_thread(run_command, cluster, command, check=False)
-    if await read_bobs_credit(cluster) == 2 * 5000:
-        raise KnownIssueError("the trusted node has made the payout pay INV-1 again")
-    assert result.returncode, result.stdout
-
-
-@known_issue
-async def test_known_issue_lying_first_node_makes_a_transfer_refuse(cluster: Cluster) -> None:
-    def replace_bobs_account(wallet: Any) -> None:
-        for account in wallet["accounts"]:
-            if account["id"] == BOB_EUR:
-                account["id"] = BOB_EUR + 3
-
-    async with run_proxy(cluster.addresses[0]) as faulty, run_proxy(cluster.addresses[0]) as correct:
-        faulty.alterations["getWallet"] = replace_bobs_account
-        # A hedged request can avoid the faulty node, so one success shows nothing.
-        for amount in range(1, 21):
-            command = f"transfer --key alice --to bob --asset EUR --amount {amount}"
-            command += f" --rpc {faulty.address},{correct.address}"
-            result = await asyncio.to_thread(run_command, cluster, command, check=False)
-            if result.returncode:
-                assert f"account {BOB_EUR + 3}" in result.stderr
-                raise KnownIssueError(f"the transfer has failed beside a correct node: {result.stderr}")
-    assert await read_bobs_credit(cluster) == 100 * sum(range(1, 21))
-
-
-@known_issue
-def test_known_issue_error_prints_a_secret_in_the_path_of_a_url(cluster: Cluster) -> None:
-    """The port is reserved for the cluster, and nothing listens on it."""
-    port = int(cluster.addresses[0].rsplit(":", 1)[1]) + 20
-    result = run_command(cluster, f"status --rpc http://127.0.0.1:{port}/s3cret", check=False)
-    assert result.returncode and f"127.0.0.1:{port}" in result.stderr
-    if "s3cret" in result.stderr:
-        raise KnownIssueError("the error has the URL's path")
+    if "payments during this run match" in result.stderr:
+        raise KnownIssueError("--pay-again does not cover a payment that precedes it")
+    assert not result.returncode, result.stderr

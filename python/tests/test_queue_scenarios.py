@@ -330,6 +330,7 @@ async def test_outcomes_follow_the_kept_fork(
             kept = sorted(transactions, key=lambda item: item.nonce)[:2]
         if not has_encodings:
             execute_sql(location, "UPDATE mesa_transactions SET encoding = NULL WHERE codes IS NOT NULL")
+            execute_sql(location, "DELETE FROM mesa_transactions WHERE revision = 0")
 
         shutil.rmtree(data_path)
         shutil.copytree(tmp_path / "backup", data_path)
@@ -353,12 +354,17 @@ async def test_outcomes_follow_the_kept_fork(
             run_proxy(archive) as proxy,
         ):
             proxy.alter_message = hide_confirmation
-            async with replace(launcher, addresses=[address, proxy.address]).run_worker(
-                "open", location
-            ) as worker:
+            launcher, action = replace(launcher, addresses=[address, proxy.address]), "open"
+            if not has_encodings:
+                async with launcher.run_worker("open", location) as worker:
+                    result, action = await worker.submit_payment("superseded"), "resume=superseded"
+                assert f"lacks its executed transaction {kept[1].id}" in result.code
+            async with launcher.run_worker(action, location) as worker:
                 assert await worker.submit_payment("INV-1") == early
                 results = await worker.submit_payments({"both": 1, "superseded": 1, "lost": 1})
-        assert results[:2] == [("applied", record.receipt.id, record.height) for record in records]
+        expected = [("applied", record.receipt.id, record.height) for record in records]
+        assert results[0] == expected[0]
+        assert results[1] == expected[1] if has_encodings else "passed to resume_store" in results[1].code
         assert "whose block a disaster recovery has lost" in results[2].code
 
 

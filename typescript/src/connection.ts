@@ -27,9 +27,20 @@ interface Message {
   params?: { error: ErrorObject };
 }
 
-/** Removes the user, the password and the query of `url`, which may be secrets. */
+/**
+ * Keeps the scheme, the host and the port of `url`. The other parts may be secrets. So may the apparent host, if a
+ * password has an unescaped delimiter.
+ */
 export function redactUrl(url: string): string {
-  return url.replace(/^([a-z]+:\/\/)?(?:[^/?]*@)?([^?]*).*$/is, "$1$2");
+  const scheme = /^\w+:\/\//.exec(url)?.[0] ?? "";
+  const parts = /^(?:[^/?#]*@)?((?:\[[^\]/?#@]*\]|[^:/?#@]*)(?::\d*)?)([/?#][^@]*|)$/.exec(
+    url.slice(scheme.length),
+  );
+  if (!parts) {
+    return `${scheme}...`;
+  }
+  const [, host = "", rest = ""] = parts;
+  return scheme + host + (["", "/"].includes(rest) ? rest : "/...");
 }
 
 /** One WebSocket to one gateway. It checks the chain id first, and presents and renews access tokens. */

@@ -7,14 +7,18 @@ test("an error has no secret of a gateway's URL", async (context) => {
   const cluster = await startCluster(context);
   const [scheme, host] = cluster.urls[0].split("://");
   const url = `${scheme}://bank:dummy-1@${host}/?key=dummy-2`;
-  for (const item of [url, `${url}#fragment`]) {
+  const cases: [string, string][] = [
+    [url, `://${host}/...`],
+    [`${url}#fragment`, `://${host}/...`],
+    [`${scheme}://${host}/dummy-1`, `://${host}/...`],
+    [`${scheme}://bank:dummy-1/dummy-2@${host}`, "://..."],
+    [`${scheme}://bank:dummy-1?dummy-2@${host}`, "://..."],
+  ];
+  for (const [item, expected] of cases) {
     await assert.rejects(
       cluster.connect([item], { chainId: "ab".repeat(32), retryTimeoutMs: 1 }),
       (error) => {
-        assert.ok(
-          inspect(error).includes(`://${host}/`) && !inspect(error).includes("dummy"),
-          inspect(error),
-        );
+        assert.ok(inspect(error).includes(expected) && !inspect(error).includes("dummy"), inspect(error));
         return true;
       },
     );

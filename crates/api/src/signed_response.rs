@@ -4,10 +4,6 @@ use mesa_types::{ChainId, Hash, Signature, ValidatorId};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
-/// A validator that signs responses refuses a `getSignedHeight` whose nonce starts with this. So a signature of such a
-/// nonce shows that the validator's release signs none, and no relay can make a later release appear as that one.
-pub const UNSIGNED_RELEASE_NONCE_PREFIX: &[u8; 16] = b"unsigned-release";
-
 /// The member `attestation` of the response to a request that has the member `challenge`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Attestation {

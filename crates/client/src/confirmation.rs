@@ -95,8 +95,8 @@ impl ClientError {
     pub fn from_insufficient_stake(subject: &str, validator_count: usize, required_count: usize) -> Self {
         Self::InvalidInput(format!(
             "no proof shows {subject}, and {validator_count} of the listed validators confirm it, expected \
-             {required_count} (over 1/3 of the stake); list more validators or, if you trust the answering node, pass \
-             --trust-node (a program sets trusts_node)"
+             {required_count} (over 1/3 of the stake); list more validators of a release after 0.4.0 or, if you trust the \
+             answering node, pass --trust-node (a program sets trusts_node)"
         ))
     }
 }

@@ -192,6 +192,10 @@ impl Connection {
         Self { default_min_slot, ..self }
     }
 
+    pub(crate) fn get_address(&self) -> &str {
+        &self.address
+    }
+
     pub(crate) fn with_signers(self, signers: Option<Arc<ResponseSigners>>) -> Self {
         Self { signers, ..self }
     }

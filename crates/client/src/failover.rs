@@ -149,11 +149,15 @@ impl Endpoints {
 
     /// Moves submissions and reads away from the node that reported the latest outcome.
     pub(crate) fn avoid_reporter(&self) {
-        let index = self.reporter_index.load(Ordering::Relaxed);
-        self.prober.suspend_endpoint(index, CONTRADICTION_SUSPENSION);
-        self.fail_over(index);
+        self.avoid_endpoint(self.reporter_index.load(Ordering::Relaxed));
         self.outcome_height.store(0, Ordering::Relaxed);
         *self.outcome_slot.lock() = None;
+    }
+
+    /// Moves submissions and reads away from the node at `index`, whose report the chain contradicts.
+    pub(crate) fn avoid_endpoint(&self, index: usize) {
+        self.prober.suspend_endpoint(index, CONTRADICTION_SUSPENSION);
+        self.fail_over(index);
     }
 
     pub(crate) fn set_active_index(&self, index: usize) {

@@ -28,6 +28,7 @@ mod failover;
 mod forwarder;
 mod headers;
 mod item_limit;
+mod node_retries;
 mod nonces;
 mod orders;
 mod outcome;

@@ -33,6 +33,10 @@ impl Client {
             addresses.iter().map(|address| address.as_ref().into()).collect();
     }
 
+    pub(crate) fn list_old_archives(&self) -> Vec<String> {
+        self.get_old_archives().addresses.lock().clone()
+    }
+
     /// Whether [`Self::set_old_archives`] has set an address.
     pub fn has_old_archives(&self) -> bool {
         !self.get_old_archives().addresses.lock().is_empty()

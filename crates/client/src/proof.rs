@@ -14,7 +14,9 @@ use mesa_api::{
 use mesa_types::merkle::compute_root;
 use mesa_types::sequence::FIRST_TRADE_NONCE;
 use mesa_types::state::{AccountProof, Global, StateCommitment, TableCommitment};
-use mesa_types::{AccountId, AssetId, BlockResult, Hash, ReceiptList, SequenceId, TransactionId, WalletId};
+use mesa_types::{
+    AccountId, AssetId, BlockResult, Hash, ReceiptList, SequenceId, Slot, TransactionId, WalletId,
+};
 
 use crate::checks::{peek_transaction, require};
 use crate::result_proof::verify_result;
@@ -293,7 +295,9 @@ impl Client {
         // Consecutive proofs mostly have one block, whose signatures take a third of a proof's time.
         let proven_result = &parking_lot::Mutex::new(None::<BlockResult>);
         let verify_owner = |index: usize| async move {
-            let ((account, wallet, asset), options) = (accounts[index], ReadOptions::CONFIRMED);
+            // An owner never changes, so a stale node may prove it.
+            let ((account, wallet, asset), options) =
+                (accounts[index], ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS));
             let prove_account = |connection: Connection| async move {
                 let proof = connection.read(&GetAccountProof { account }, options).await?.value;
                 let known_result =
@@ -339,7 +343,7 @@ impl Client {
     }
 
     /// Returns the next nonce of `sequence`, whose wallet owns `account`, in a proven state that satisfies `options`.
-    /// A trade sequence that the node does not show has its first nonce, so no node can overstate the result.
+    /// A trade sequence that no node shows has its first nonce, so no node can overstate the result.
     pub async fn get_verified_nonce(
         &self,
         sequence: SequenceId,
@@ -347,7 +351,8 @@ impl Client {
         options: ReadOptions,
     ) -> Result<Response<u64>, ClientError> {
         let read_nonce = |connection| self.read_proven_nonce(connection, sequence, account, options);
-        let Response { context, value } = self.retry_verified_call(read_nonce).await?;
+        let Response { context, value } =
+            self.retry_until_complete(read_nonce, |state| state.value.is_some()).await?;
         Ok(Response { context, value: value.unwrap_or(FIRST_TRADE_NONCE) })
     }
 

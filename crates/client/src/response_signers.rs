@@ -3,11 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use mesa_api::methods::{GetSignedHeight, GetStatus};
-use mesa_api::{
-    Attestation, Commitment, ErrorCode, RpcError, UNSIGNED_RELEASE_NONCE_PREFIX, compute_height_digest,
-    compute_response_digest,
-};
+use mesa_api::methods::GetSignedHeight;
+use mesa_api::{Attestation, Commitment, ErrorCode, RpcError, compute_response_digest};
 use mesa_crypto::Committee;
 use mesa_types::{Hash, SigningDomain, ValidatorId};
 use parking_lot::Mutex;
@@ -56,7 +53,7 @@ impl ResponseSigners {
     }
 
     /// Returns the validator that has signed every recorded response, if it has stake and is not stale. `connection`
-    /// records its responses here.
+    /// records its responses here. Release 0.4.0 signs only a height, which any node can relay, so it does not count.
     pub(crate) async fn identify_validator(
         &self,
         connection: &Connection,
@@ -70,30 +67,8 @@ impl ResponseSigners {
         let signers = Vec::from_iter(self.signers.lock().iter().copied());
         let validator = match signers[..] {
             [Some(validator)] => Some(validator),
-            [None] => self.identify_unsigned_release(connection).await?,
             _ => None,
         };
         Ok(validator.filter(|validator| self.committee.get_stake(*validator) > 0))
-    }
-
-    /// Returns the id that the node reports, if that validator shows that its release signs no responses. A node can
-    /// relay the request to any such validator, so this does not show who gave the other responses.
-    async fn identify_unsigned_release(
-        &self,
-        connection: &Connection,
-    ) -> Result<Option<ValidatorId>, ClientError> {
-        let validator = connection.call(&GetStatus {}).await?.value.node.validator;
-        let mut nonce = Hash(rand::random());
-        nonce.0[..UNSIGNED_RELEASE_NONCE_PREFIX.len()].copy_from_slice(UNSIGNED_RELEASE_NONCE_PREFIX);
-        let response =
-            match connection.call(&GetSignedHeight { nonce, commitment: Commitment::Confirmed }).await {
-                Err(error) if error.is_unsupported() => return Ok(None),
-                response => response?,
-            };
-        let (chain_id, signed) = (self.committee.get_chain_id(), response.value);
-        let digest = compute_height_digest(&chain_id, nonce, response.context, signed.block_id);
-        let is_signed =
-            self.committee.verify_signature(validator, SigningDomain::Height, &digest, &signed.signature);
-        Ok(is_signed.then_some(validator))
     }
 }

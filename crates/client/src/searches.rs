@@ -7,7 +7,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use mesa_api::methods::{FindWallets, GetBalances, GetSlot, GetTransactionByNonce};
 use mesa_api::{HoldInfo, ReadOptions, Response};
-use mesa_types::{Instruction, PublicKey, Transaction, WalletId};
+use mesa_types::{Code, Instruction, PublicKey, Transaction, WalletId};
 
 use crate::{Client, ClientError, Connection};
 
@@ -72,20 +72,24 @@ impl Client {
         let transaction = record.as_ref().map(|record| Transaction::decode(&record.transaction.0)).transpose().map_err(|_| {
             ClientError::InvalidInput(format!("the transaction of hold {hold_id} has an unknown version or instruction; upgrade the client"))
         })?;
-        if let Some(record) = &record {
-            // The id covers the transaction's bytes.
-            client
-                .get_verified_receipt(record.receipt.id, ReadOptions::CONFIRMED.with_min_slot(record.slot))
-                .await?;
-        }
-        match transaction.map(|transaction| transaction.body.instruction) {
-            Some(Instruction::PlaceHold { reference, .. }) if reference.is_empty() => {
-                Ok(Instruction::CaptureHold { from, to, hold_id, amount })
+        let build_error =
+            || ClientError::InvalidInput(format!("account {from} has placed no hold {hold_id}"));
+        let (record, transaction) = record.as_ref().zip(transaction).ok_or_else(build_error)?;
+        // The id covers the transaction's bytes.
+        let options = ReadOptions::CONFIRMED.with_min_slot(record.slot);
+        let is_applied =
+            client.get_verified_receipt(record.receipt.id, options).await?.value.code == Code::Applied;
+        match transaction.body.instruction {
+            // The wallet of `from` is unproven, so this may be another wallet's transaction.
+            Instruction::PlaceHold { leg, reference, .. }
+                if is_applied && (leg.from, leg.to) == (from, to) =>
+            {
+                Ok(match reference.is_empty() {
+                    true => Instruction::CaptureHold { from, to, hold_id, amount },
+                    false => Instruction::CaptureHoldWithReference { from, to, hold_id, amount, reference },
+                })
             }
-            Some(Instruction::PlaceHold { reference, .. }) => {
-                Ok(Instruction::CaptureHoldWithReference { from, to, hold_id, amount, reference })
-            }
-            _ => Err(ClientError::InvalidInput(format!("account {from} has placed no hold {hold_id}"))),
+            _ => Err(build_error()),
         }
     }
 

@@ -1,9 +1,10 @@
 //! Bounds the slot that one node reports by a proven one, because every signed deadline starts from it.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use mesa_api::methods::GetSlot;
-use mesa_api::{ReadOptions, Response};
+use mesa_api::{Context, ReadOptions, Response};
 use mesa_types::Slot;
 use mesa_types::state::Global;
 use tokio::time::Instant;
@@ -12,6 +13,8 @@ use crate::{Client, ClientError};
 
 /// How far a reported slot may exceed the proven slot plus the time since its proof.
 const SLOT_TOLERANCE: Duration = Duration::from_secs(2);
+/// How far it may be below that. A lower one would make a transaction expire early.
+const LAG_TOLERANCE: Duration = Duration::from_secs(5);
 /// The age at which a proof is replaced, because a chain with skipped or late slots falls behind the bound.
 const PROOF_LIFETIME: Duration = Duration::from_secs(300);
 
@@ -25,14 +28,35 @@ impl Client {
         Ok(global)
     }
 
-    /// Returns the confirmed slot. A node can understate it, but cannot overstate it beyond a recent proof's bound.
+    /// Returns the slots that the chain can be at, and the age of the proof that shows them.
+    fn find_slot_range(&self) -> Option<(RangeInclusive<Slot>, Duration)> {
+        let (time, Slot(slot)) = (*self.get_known_sets().proven_slot.lock())?;
+        let count_slots =
+            |duration: Duration| duration.as_millis() as u64 / self.get_genesis().genesis.slot_duration_ms;
+        let expected = slot.saturating_add(count_slots(time.elapsed()));
+        let (first, last) = (
+            expected.saturating_sub(count_slots(LAG_TOLERANCE)),
+            expected.saturating_add(count_slots(SLOT_TOLERANCE)),
+        );
+        Some((Slot(first)..=Slot(last), time.elapsed()))
+    }
+
+    /// Returns the confirmed slot. One that is far from a recent proof's is replaced by a newly proven one.
     pub async fn read_bounded_slot(&self) -> Result<Slot, ClientError> {
         let slot = self.read(&GetSlot {}, ReadOptions::CONFIRMED).await?.value;
-        let slot_duration_ms = u128::from(self.get_genesis().genesis.slot_duration_ms);
-        let is_bounded = self.get_known_sets().proven_slot.lock().is_some_and(|(time, proven_slot)| {
-            let lead_ms = u128::from(slot.0.saturating_sub(proven_slot.0)) * slot_duration_ms;
-            time.elapsed() < PROOF_LIFETIME && lead_ms <= (time.elapsed() + SLOT_TOLERANCE).as_millis()
-        });
+        let is_bounded =
+            self.find_slot_range().is_some_and(|(range, age)| age < PROOF_LIFETIME && range.contains(&slot));
         Ok(if is_bounded { slot } else { self.prove_current_state().await?.context.slot })
+    }
+
+    /// Returns the `context` that the node at `index` has reported with an outcome, which later reads wait for. One
+    /// beyond the bound is replaced by the state that this node proves, or is `None` without a proof.
+    pub(crate) async fn bound_outcome_context(&self, index: usize, context: Context) -> Option<Context> {
+        if self.find_slot_range().is_none_or(|(range, _)| context.slot <= *range.end()) {
+            return Some(context);
+        }
+        let read_global =
+            |connection| async move { self.read_proven_global(&connection, ReadOptions::CONFIRMED).await };
+        Some(Box::pin(self.call_endpoint(index, &read_global)).await.ok()?.context)
     }
 }

@@ -59,13 +59,19 @@ async fn connect_first(addresses: impl IntoIterator<Item = SocketAddr>) -> std::
     }
 }
 
-/// Returns `address` for a message: without the user, the password and the query of a URL, which may be secrets.
+/// Returns the scheme, the host and the port of `address` for a message. Its other parts may be secrets. So may the
+/// apparent host, if a password has an unescaped delimiter.
 pub fn redact_address(address: &str) -> String {
-    let address = address.split_once('?').map_or(address, |parts| parts.0);
-    let (scheme, location) = address.split_at(address.find("://").map_or(0, |index| index + 3));
-    let authority_length = location.find('/').unwrap_or(location.len());
-    let host_index = location[..authority_length].rfind('@').map_or(0, |index| index + 1);
-    format!("{scheme}{}", &location[host_index..])
+    let is_scheme = |(scheme, _): &(&str, _)| scheme.bytes().all(|byte| byte.is_ascii_alphanumeric());
+    let scheme_length = address.split_once("://").filter(is_scheme).map_or(0, |(scheme, _)| scheme.len() + 3);
+    let (scheme, location) = address.split_at(scheme_length);
+    let (authority, rest) = location.split_at(location.find(['/', '?', '#']).unwrap_or(location.len()));
+    let host = authority.rsplit('@').next().unwrap_or_default();
+    let port = host.rsplit(']').next().unwrap_or_default().split_once(':').map_or("", |(_, port)| port);
+    if rest.contains('@') || !port.bytes().all(|byte| byte.is_ascii_digit()) {
+        return format!("{scheme}...");
+    }
+    format!("{scheme}{host}{}", if matches!(rest, "" | "/") { rest } else { "/..." })
 }
 
 /// Connects to `address`, which is `host:port` or an `http`, `https`, `ws` or `wss` URL. The handshake has a token of
@@ -85,7 +91,7 @@ async fn open_websocket(address: &str, token: Option<String>) -> Result<Socket, 
             ("wss", Connector::Rustls(config))
         }
         _ => {
-            let cause = format!("the scheme is {scheme:?}, expected http, https, ws or wss");
+            let cause = "the scheme is unknown, expected http, https, ws or wss";
             return Err(ClientError::from_transport(address, cause));
         }
     };

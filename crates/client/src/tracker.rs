@@ -274,6 +274,33 @@ impl TransactionTracker<'_> {
         Ok(())
     }
 
+    /// Like [`Self::prove_outcomes`] after [`Self::wait_for_outcomes`] at `commitment`, and also returns the outcomes. If a
+    /// proof contradicts a record, the executed transactions are submitted to the next node, whose answer replaces it.
+    pub async fn prove_or_replace_outcomes(
+        &mut self,
+        commitment: Commitment,
+    ) -> (Vec<Outcome>, Result<(), ClientError>) {
+        let mut remaining_count = self.client.get_endpoints().get_count();
+        loop {
+            let (outcomes, result) =
+                (Vec::from_iter(self.iter_outcomes().cloned()), self.prove_outcomes().await);
+            let executed =
+                self.list_indexes(|state| matches!(state.get_outcome(), Some(Outcome::Executed(_))));
+            remaining_count -= 1;
+            if remaining_count == 0
+                || executed.is_empty()
+                || !result.as_ref().is_err_and(ClientError::is_contradiction)
+            {
+                return (outcomes, result);
+            }
+            self.client.get_endpoints().avoid_reporter();
+            executed.into_iter().for_each(|index| self.states[index] = TransactionState::Pending);
+            if Box::pin(self.wait_for_outcomes(commitment)).await.is_err() {
+                return (outcomes, result);
+            }
+        }
+    }
+
     /// Proves every transaction, as [`Wallet::resolve_transaction`] describes. It needs a wallet's tracker.
     pub async fn resolve_transactions(
         &mut self,

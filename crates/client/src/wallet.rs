@@ -92,7 +92,7 @@ impl Wallet {
     pub async fn open(client: Client, id: WalletId, key: impl Signer + 'static) -> Result<Self, ClientError> {
         let is_key_added = client.add_signer_key(&key, id);
         let public_key = key.get_public_key();
-        let info = client.read_signing_wallet(id, public_key).await?;
+        let info = client.read_signing_wallet(id, Some(public_key)).await?;
         if !is_key_added && info.accounts.iter().any(|account| account.is_hidden) {
             return Err(crate::access::build_key_limit_error());
         }

@@ -62,13 +62,13 @@ impl Client {
         Ok((state.value.key, state.value.trade_key))
     }
 
-    /// Returns `wallet` with proven keys, nonces and fee account, and fails unless `key` is its key or its trade key.
+    /// Returns `wallet` with proven keys, nonces and fee account, and fails unless a given `key` is its key or its trade key.
     pub(crate) async fn read_signing_wallet(
         &self,
         wallet: WalletId,
-        key: PublicKey,
+        key: Option<PublicKey>,
     ) -> Result<WalletInfo, ClientError> {
-        self.retry_verified_call(|connection| async move {
+        let read_wallet = |connection: Connection| async move {
             let state =
                 self.read_checked(connection.clone(), &GetWallet { wallet }, ReadOptions::CONFIRMED).await?;
             let account = find_account(&state.value, AssetId::FEE)?.id;
@@ -80,7 +80,7 @@ impl Client {
             .await?;
             let ProvenWallet { record, trade_sequence, .. } = proven.value;
             let trade_key = (record.trade_key != PublicKey::ZERO).then_some(record.trade_key);
-            if key != record.key && Some(key) != trade_key {
+            if let Some(key) = key.filter(|key| *key != record.key && Some(*key) != trade_key) {
                 let subject = format!("the key for wallet {wallet}");
                 return Err(
                     RpcError::from_values(ErrorCode::UnauthorizedKey, &subject, key, "", record.key).into()
@@ -95,8 +95,12 @@ impl Client {
                 trade_nonce: sequence.nonce,
                 ..state.value
             })
-        })
-        .await
+        };
+        // Without a trade sequence, a trade key appears to share the wallet nonces. The main key does not depend on that.
+        let is_complete = |info: &WalletInfo| {
+            info.trade_key.is_none() || info.is_trade_key_granted || key == Some(info.key)
+        };
+        Box::pin(self.retry_until_complete(read_wallet, is_complete)).await
     }
 
     /// Also returns whether the proof covers the guardians.

@@ -175,8 +175,16 @@ impl Client {
                     .map(|info| (info.id, info.wallet, info.asset))
                     .eq(accounts.iter().copied())
             };
-            let Response { context, value } = self.read(method, ReadOptions::CONFIRMED).await?;
-            require!(is_expected(value), "an account has another wallet or asset than a node has reported");
+            let read_owners = |connection| async move {
+                let Response { context, value } =
+                    self.read_checked(connection, method, ReadOptions::CONFIRMED).await?;
+                require!(
+                    is_expected(value),
+                    "an account has another wallet or asset than a node has reported"
+                );
+                Ok(context)
+            };
+            let context = self.retry_verified_call(read_owners).await?;
             let confirm_owners = |connection| async move {
                 Ok(is_expected(self.read_checked(connection, method, build_options(context)).await?.value))
             };

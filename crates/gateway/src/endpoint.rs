@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use mesa_api::methods::GetStatus;
 use mesa_api::{ReadMethod, ReadOptions, Response};
-use mesa_client::{ClientError, Connection};
+use mesa_client::{ClientError, Connection, redact_address};
 use mesa_types::{ChainId, ValidatorId};
 use tokio::task::JoinHandle;
 
@@ -54,7 +54,8 @@ impl Endpoint {
         {
             return Ok(connection);
         }
-        let (address, connection) = (&self.address, Connection::connect(&self.address).await?);
+        let (address, connection) =
+            (redact_address(&self.address), Connection::connect(&self.address).await?);
         if let Some((chain_id, validator)) = self.expected_validator {
             let status = connection.call(&GetStatus {}).await?.value;
             ensure!(

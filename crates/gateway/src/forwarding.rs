@@ -122,7 +122,7 @@ impl Forwarding {
         let reports = pending.take_false_reports(header.height);
         for endpoint in BTreeSet::from_iter(reports.iter().map(|(endpoint, ..)| *endpoint)) {
             tracing::warn!(
-                address = self.addresses[endpoint],
+                address = mesa_client::redact_address(&self.addresses[endpoint]),
                 "a validator has reported an outcome that the chain lacks"
             );
             self.forwarder.suspend_validator(endpoint, FALSE_REPORT_SUSPENSION);

@@ -64,7 +64,11 @@ fn includes_honest_stake(stakes: &[u64], flags: impl Iterator<Item = bool>) -> b
 /// set that the archive has yet to fetch.
 pub(crate) fn check_validator_addresses(addresses: &[String], stakes: &[u64]) -> anyhow::Result<()> {
     for (index, address) in addresses.iter().enumerate().filter(|(_, address)| !address.is_empty()) {
-        ensure!(!addresses[..index].contains(address), "validator_addresses has {address} twice");
+        ensure!(
+            !addresses[..index].contains(address),
+            "validator_addresses has {} twice",
+            mesa_client::redact_address(address)
+        );
     }
     ensure!(
         addresses.iter().skip(stakes.len()).any(|address| !address.is_empty())

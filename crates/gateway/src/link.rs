@@ -64,7 +64,10 @@ pub(crate) fn start_verified_links<'a>(
                     idle_timeout,
                 )
                 .await;
-                tracing::debug!(address, "a feed connection has ended: {error:#}");
+                tracing::debug!(
+                    address = mesa_client::redact_address(&address),
+                    "a feed connection has ended: {error:#}"
+                );
                 events.send((index, None)).await.ok();
                 tokio::time::sleep(RECONNECT_DELAY).await;
             }

@@ -156,7 +156,10 @@ impl Sources {
             }
             match fetch(self).await {
                 Ok(value) => return Some(value),
-                Err(error) => failures.push(format!("{}: {error:#}", self.endpoints[self.index].address)),
+                Err(error) => failures.push(format!(
+                    "{}: {error:#}",
+                    mesa_client::redact_address(&self.endpoints[self.index].address)
+                )),
             }
             tracing::debug!(first_height, failure = failures.last(), "a source failed");
             self.select_next_source();

@@ -81,11 +81,18 @@ UPDATE mesa_transactions SET recovery_status = '', height = $1 WHERE transaction
 
 -- name: bind_forgotten_payments
 UPDATE mesa_payments SET transaction_id = $2 WHERE payment_id {in_list} AND NOT EXISTS (
-    SELECT 1 FROM mesa_transactions WHERE transaction_id = mesa_payments.transaction_id AND codes IS NOT NULL
+    SELECT 1 FROM mesa_transactions WHERE transaction_id = mesa_payments.transaction_id
+    AND codes IS NOT NULL AND recovery_status = ''
 )
 
 -- name: read_transaction_ids
 SELECT transaction_id FROM mesa_transactions WHERE transaction_id {in_list}
+
+-- name: find_release_0_4_0_row
+-- It finds an outcome whose encoding that version has cleared, or else that the checkpoint is missing.
+SELECT version FROM mesa_queue
+WHERE EXISTS (SELECT 1 FROM mesa_transactions WHERE revision > 0 AND height > 0 AND encoding IS NULL)
+OR NOT EXISTS (SELECT 1 FROM mesa_transactions WHERE transaction_id = 'checkpoint')
 
 -- name: read_version
 SELECT version FROM mesa_queue

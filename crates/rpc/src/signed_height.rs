@@ -1,10 +1,7 @@
 //! The method `getSignedHeight`.
 
 use mesa_api::methods::GetSignedHeight;
-use mesa_api::{
-    Commitment, ErrorCode, Response, RpcError, SignedHeight, UNSIGNED_RELEASE_NONCE_PREFIX,
-    compute_height_digest,
-};
+use mesa_api::{Commitment, ErrorCode, Response, RpcError, SignedHeight, compute_height_digest};
 
 use crate::backend::{Backend, RpcResult, retry_outdated, to_context, to_level};
 
@@ -14,11 +11,6 @@ pub(crate) fn sign_height(
     method: &GetSignedHeight,
     is_stale: bool,
 ) -> RpcResult<Response<SignedHeight>> {
-    if method.nonce.0.starts_with(UNSIGNED_RELEASE_NONCE_PREFIX) {
-        let message =
-            "nonce is reserved for a release that signs no responses; send a request with a challenge";
-        return Err(RpcError::new(ErrorCode::InvalidParams, message));
-    }
     let (context, block_id) = retry_outdated(|| {
         let position = backend.store.get_position(to_level(method.commitment));
         let context = to_context(position, method.commitment);

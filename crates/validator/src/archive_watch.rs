@@ -88,7 +88,10 @@ impl ArchiveWatch {
                 match runtime.block_on(reader.fetch_heights(Instant::now() + POLL_INTERVAL)) {
                     Ok(heights) => watch.record_heights(index, heights, store),
                     Err(error) => {
-                        tracing::warn!(address = reader.address, "an archive suspends pruning: {error:#}");
+                        tracing::warn!(
+                            address = mesa_client::redact_address(reader.address),
+                            "an archive suspends pruning: {error:#}"
+                        );
                         watch.record_heights(index, ArchiveHeights::default(), store);
                         return Ok(());
                     }
@@ -114,6 +117,7 @@ impl ArchiveWatch {
     async fn poll_archive(self: Arc<Self>, index: usize, chain_id: ChainId, store: Arc<ChainStore>) {
         let (address, mut has_failed) = (&self.addresses[index], false);
         let mut reader = ArchiveReader::new(address, chain_id, &store);
+        let address = mesa_client::redact_address(address);
         loop {
             let next_poll_time = Instant::now() + POLL_INTERVAL;
             let result = reader.fetch_heights(next_poll_time).await;

@@ -52,7 +52,10 @@ impl ReceiptRepair {
     fn repair_receipts(&self) -> anyhow::Result<()> {
         for address in &self.archive_addresses {
             if let Err(error) = self.copy_receipts(address) {
-                tracing::warn!(address, "an archive does not supply the right receipts: {error:#}");
+                tracing::warn!(
+                    address = mesa_client::redact_address(address),
+                    "an archive does not supply the right receipts: {error:#}"
+                );
             }
         }
         let heights = self.list_heights();

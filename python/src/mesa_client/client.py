@@ -43,6 +43,8 @@ _Read = Callable[[Connection, Mapping[str, Any]], Awaitable[T]]
 _SLOT_CACHE_SECONDS = 1
 _SLOT_TOLERANCE_SECONDS = 2
 """How far a reported slot may exceed the proven slot plus the time since its proof."""
+_LAG_TOLERANCE_SECONDS = 5
+"""How far it may be below that. A lower one would make a transaction expire early."""
 _SLOT_PROOF_SECONDS = 300
 """The age at which that proof is replaced, because a chain with late slots falls behind the bound."""
 _SET_POLL_SECONDS = 30
@@ -230,10 +232,12 @@ class Client:
         options: ReadOptions,
         decode: Callable[[models.AccountProof | models.StateProof], T],
     ) -> Response[T]:
-        return await self._retry_verified_read(
+        """If `decode` returns `None`, the other nodes are asked too."""
+        attempt = self._build_attempt(
             _add_options({"account": account}, options),
             lambda connection, params: self.verifier.read_state(connection, params, decode),
         )
+        return await self.endpoints.retry_until_complete(attempt, lambda state: state.value is not None)
 
     async def _fetch_set_proofs(self, index: int) -> None:
         await self.verifier.fetch_set_proofs(await self.endpoints.get_connection(index))
@@ -248,13 +252,29 @@ class Client:
         return fee
 
     async def _read_bounded_slot(self) -> int:
-        """A node can understate the confirmed slot, but cannot overstate it beyond a recent proof's bound."""
+        """A confirmed slot that is far from a recent proof's is replaced by a newly proven one."""
         slot = await self.get_slot(commitment="confirmed")
-        proof_age = time.monotonic() - self._proven_slot[0]
-        lead_seconds = (slot - self._proven_slot[1]) * self.genesis.genesis.slot_duration_ms / 1000
-        if proof_age < _SLOT_PROOF_SECONDS and lead_seconds <= proof_age + _SLOT_TOLERANCE_SECONDS:
+        is_recent = time.monotonic() - self._proven_slot[0] < _SLOT_PROOF_SECONDS
+        if is_recent and -_LAG_TOLERANCE_SECONDS <= self._compute_lead(slot) <= _SLOT_TOLERANCE_SECONDS:
             return slot
         return (await self._prove_current_state()).context.slot
+
+    def _compute_lead(self, slot: int) -> float:
+        """Returns the seconds by which `slot` exceeds the proven slot plus the time since its proof."""
+        proof_time, proven_slot = self._proven_slot
+        return (slot - proven_slot) * self.genesis.genesis.slot_duration_ms / 1000 - (
+            time.monotonic() - proof_time
+        )
+
+    async def _record_outcome(self, index: int, context: models.Context) -> None:
+        """Later reads wait for `context`. One beyond the bound is replaced by a state that is proven."""
+        try:
+            if self._compute_lead(context.slot) > _SLOT_TOLERANCE_SECONDS:
+                context = (await self._fetch_min_fee(index)).context
+        except MesaError:
+            self.endpoints.avoid_endpoint(index)
+        else:
+            self.endpoints.record_outcome(index, context)
 
     async def refresh_sets(self) -> ValidatorSet:
         """Fetches and verifies the validator sets that the client lacks, and returns the latest."""
@@ -447,47 +467,22 @@ class Client:
         params = _add_options({"from": from_account, "holdId": hold_id}, options)
         return await self.call_method("getHold", params, Response[models.HoldState])
 
-    async def _find_nonce_record(
-        self, wallet: int, nonce: int, options: ReadOptions
-    ) -> Response[TransactionRecord | None]:
-        """Reads the record from the chain that consumed `nonce`, as far as the old archives reach."""
-        try:
-            return await self._read(
-                "getTransactionByNonce",
-                Response[TransactionRecord | None],
-                options,
-                wallet=wallet,
-                nonce=nonce,
-            )
-        except RpcError as error:
-            predecessor = await self._connect_earlier_chain(error)
-        return await predecessor._find_nonce_record(wallet, nonce, {})
-
-    async def _connect_earlier_chain(self, error: RpcError) -> Self:
-        """Returns the predecessor if it may have the record that `error` denies, or raises `error`."""
-        is_before_genesis = error.name == "history_unavailable" and error.is_permanent
-        if (
-            is_before_genesis
-            and self.endpoints.options.old_archives
-            and (predecessor := await self.connect_predecessor())
-        ):
-            return predecessor
-        raise error
-
     async def build_capture(self, hold: models.Hold, amount: int) -> instructions.Instruction:
-        """Builds the capture of `amount`, with the reference of the transaction that placed `hold`."""
+        """Builds the capture of `amount`, with the proven reference of the transaction that placed `hold`."""
         payer = await self.get_balances([hold.from_account], commitment="confirmed")
         if not (account := payer.value[0]):
             raise LookupError(f"account {hold.from_account} does not exist")
-        options = ReadOptions(commitment="confirmed", min_context_slot=payer.context.slot)
-        response = await self._find_nonce_record(account.wallet, hold.hold_id, options)
-        if response.value is None:
+        transaction, proven = await self._prove_nonce_on_any_chain(
+            account.wallet, hold.hold_id, payer.context.slot
+        )
+        fields = hold.from_account, hold.to_account, hold.hold_id
+        # The wallet of `from_account` is unproven, so this may be another wallet's transaction.
+        placements = (event for event in proven.value.events if isinstance(event, models.HoldPlaced))
+        if not any((event.from_account, event.to_account, event.hold_id) == fields for event in placements):
             raise LookupError(f"account {hold.from_account} has placed no hold {hold.hold_id}")
-        fields = hold.from_account, hold.to_account, hold.hold_id, amount
-        # The record's `reference` is lossy unless the bytes are UTF-8.
-        if reference := read_instruction(response.value.transaction)[2]:
-            return instructions.capture_hold_with_reference(*fields, reference)
-        return instructions.capture_hold(*fields)
+        if reference := read_instruction(transaction.encoding)[2]:
+            return instructions.capture_hold_with_reference(*fields, amount, reference)
+        return instructions.capture_hold(*fields, amount)
 
     def iter_fills(
         self, wallet: int | str, **options: Unpack[ReadOptions]
@@ -618,9 +613,14 @@ class Client:
                 raise ValueError(f"the key for wallet {wallet} is {public_key}, expected {info.key}")
             return info
 
-        return (await self.endpoints.retry_verified_attempt(self._build_wallet_attempt(wallet, verify)))[
-            1
-        ].value
+        def is_complete(state: Response[models.WalletInfo]) -> bool:
+            """Without a trade sequence, a trade key appears to share the wallet nonces."""
+            return (
+                not state.value.trade_key or state.value.is_trade_key_granted or public_key == state.value.key
+            )
+
+        attempt = self._build_wallet_attempt(wallet, verify)
+        return (await self.endpoints.retry_until_complete(attempt, is_complete)).value
 
     async def get_verified_wallet(self, wallet: int | str) -> models.WalletInfo:
         """Reads `wallet`, and proves its key, its trade key and its guardians, but no other field.
@@ -675,13 +675,21 @@ class Client:
         """Returns the proven receipt of the transaction that consumed `nonce` of `wallet`."""
         return (await self._prove_nonce(self.parse_wallet(wallet), nonce, options))[1]
 
-    async def _prove_nonce_transaction(self, wallet: int, nonce: int) -> SignedTransaction:
-        """Returns the transaction that is proven to have consumed `nonce`, on this or an earlier chain."""
+    async def _prove_nonce_on_any_chain(
+        self, wallet: int, nonce: int, min_slot: int = 0
+    ) -> tuple[SignedTransaction, Response[models.Receipt]]:
+        """Proves the transaction that consumed `nonce`, as far as the old archives reach."""
         try:
-            return (await self._prove_nonce(wallet, nonce, {"commitment": "confirmed"}))[0]
+            return await self._prove_nonce(
+                wallet, nonce, {"commitment": "confirmed", "min_context_slot": min_slot}
+            )
         except RpcError as error:
-            predecessor = await self._connect_earlier_chain(error)
-        return await predecessor._prove_nonce_transaction(wallet, nonce)
+            is_before_genesis = error.name == "history_unavailable" and error.is_permanent
+            if not (is_before_genesis and self.endpoints.options.old_archives):
+                raise
+            if not (predecessor := await self.connect_predecessor()):
+                raise
+        return await predecessor._prove_nonce_on_any_chain(wallet, nonce)
 
     async def _prove_nonce(
         self, wallet: int, nonce: int, options: ReadOptions

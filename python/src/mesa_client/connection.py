@@ -13,6 +13,7 @@ from typing import Any, Self, TypeVar, get_args
 import msgspec
 from websockets.asyncio.client import ClientConnection, connect
 from websockets.exceptions import InvalidURI, WebSocketException
+from websockets.uri import parse_uri
 
 from .access import Authenticator
 from .chain_selection import SelectedChain
@@ -21,6 +22,9 @@ from .models import ErrorObject, Event, GenesisInfo, Response
 
 T = TypeVar("T")
 _MAX_REQUEST_BYTES = 1 << 20
+_ADDRESS_PATTERN = re.compile(
+    r"(\w+://)?(?:(?:[^/?#]*@)?((?:\[[^]/?#@]*]|[^:/?#@]*)(?::\d*)?)([/?#][^@]*)?|.*)", re.DOTALL
+)
 _MAX_RESPONSE_BYTES = 128 << 20
 _CLOSE_TIMEOUT_SECONDS = 1
 _NEXT_ADDRESS_SECONDS = 0.25
@@ -80,8 +84,16 @@ def decode_json(data: bytes | msgspec.Raw, value_type: type[T]) -> T:
 
 
 def redact_address(address: str) -> str:
-    """Removes the user, the password and the query of a URL, which may be secrets."""
-    return re.sub(r"^(\w+://)?[^/]*@", r"\1", address.partition("?")[0])
+    """Keeps the scheme, the host and the port. The other parts may be secrets.
+
+    So may the apparent host, if a password has an unescaped delimiter.
+    """
+    match = _ADDRESS_PATTERN.fullmatch(address)
+    assert match is not None
+    scheme, host, rest = match.groups("")
+    if not host:
+        return f"{scheme}..."
+    return scheme + host + (rest if rest in ("", "/") else "/...")
 
 
 @contextlib.contextmanager
@@ -117,6 +129,11 @@ class Socket:
         url = f"{scheme.replace('http', 'ws') or 'ws'}://{location}"
         start_time = time.monotonic()
         with convert_transport_errors(address):
+            try:
+                parse_uri(url)
+            except ValueError:
+                # Its text has the apparent port, which may be a password.
+                raise InvalidURI("", "the URL is malformed") from None
             websocket = await connect(
                 url,
                 compression=None,

@@ -239,9 +239,13 @@ class Endpoints:
 
     def avoid_reporter(self) -> None:
         """Moves submissions and reads away from the node that reported the latest outcome."""
-        self.prober.suspend_endpoint(self._reporter_index, _CONTRADICTION_SUSPENSION_SECONDS)
-        self.fail_over(self._reporter_index)
+        self.avoid_endpoint(self._reporter_index)
         self._outcome_height = self._outcome_slot = 0
+
+    def avoid_endpoint(self, index: int) -> None:
+        """Moves submissions and reads away from the node at `index`, whose report the chain contradicts."""
+        self.prober.suspend_endpoint(index, _CONTRADICTION_SUSPENSION_SECONDS)
+        self.fail_over(index)
 
     def fail_over(self, failed_index: int) -> None:
         """Makes the validator after `failed_index` active, unless another call already has."""
@@ -379,27 +383,45 @@ class Endpoints:
 
         An error that denies the result has no proof, so it is raised only if no other node supplies one.
         """
-
-        async def ask_node(index: int) -> tuple[int, T]:
-            return index, await self._run_unless_frozen(attempt, index)
-
         try:
             return await self.retry_attempt(attempt, self.options.retry_timeout)
         except (RpcError, LookupError, ValueError) as error:
             has_asked_all = isinstance(error, RpcError) and (error.is_retryable or error.is_unsupported)
-            if has_asked_all or self.get_count() == 1:
-                raise
-            tasks = [asyncio.create_task(ask_node(index)) for index in range(self.get_count())]
-            try:
-                for answer in asyncio.as_completed(tasks):
-                    with contextlib.suppress(MesaError, LookupError, ValueError):
-                        self.active_index, value = await answer
-                        return self.active_index, value
-            finally:
-                for task in tasks:
-                    task.cancel()
-                await asyncio.gather(*tasks, return_exceptions=True)
+            if not has_asked_all and (answer := await self._find_answer(attempt, lambda _: True)):
+                return answer
             raise
+
+    async def retry_until_complete(self, attempt: Attempt[T], is_complete: Callable[[T], bool]) -> T:
+        """Like `retry_verified_attempt` for a result that can lack a part whose absence has no proof.
+
+        It returns one for which `is_complete` is false only if no listed node supplies another.
+        """
+        first = await self.retry_verified_attempt(attempt)
+        return (first if is_complete(first[1]) else await self._find_answer(attempt, is_complete) or first)[1]
+
+    async def _find_answer(
+        self, attempt: Attempt[T], is_accepted: Callable[[T], bool]
+    ) -> tuple[int, T] | None:
+        """Asks every node if there are several, and activates the first whose result is accepted."""
+
+        async def ask_node(index: int) -> tuple[int, T]:
+            return index, await self._run_unless_frozen(attempt, index)
+
+        if self.get_count() == 1:
+            return None
+        tasks = [asyncio.create_task(ask_node(index)) for index in range(self.get_count())]
+        try:
+            for answer in asyncio.as_completed(tasks):
+                with contextlib.suppress(MesaError, LookupError, ValueError):
+                    index, value = await answer
+                    if is_accepted(value):
+                        self.active_index = index
+                        return index, value
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+        return None
 
     def close(self) -> None:
         self.is_closed = True

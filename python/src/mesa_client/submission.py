@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 from enum import Enum, auto
 from typing import Literal, TypeGuard
@@ -15,6 +15,7 @@ from .errors import ChainEndedError, MesaError, OutcomeUnknownError
 from .failover import ERROR_SUSPENSION_SECONDS, RETRY_DELAY_SECONDS, Endpoints
 from .models import (
     Commitment,
+    Context,
     ErrorObject,
     Executed,
     Expired,
@@ -111,6 +112,7 @@ class Submission:
         self,
         endpoints: Endpoints,
         verifier: Verifier,
+        record_outcome: Callable[[int, Context], Awaitable[None]],
         transactions: Sequence[SignedTransaction],
         commitment: Commitment,
     ) -> None:
@@ -118,6 +120,7 @@ class Submission:
             raise ValueError(f"commitment is {commitment!r}, expected confirmed or finalized")
         self._endpoints = endpoints
         self._verifier = verifier
+        self._record_outcome = record_outcome
         self._transactions = transactions
         # When a transaction last ended, or the validator last changed.
         self._progress_time = time.monotonic()
@@ -208,7 +211,7 @@ class Submission:
             )
             statuses = response.value
             if any(isinstance(status, Executed | Superseded | Expired) for status in statuses):
-                self._endpoints.record_outcome(endpoint_index, response.context)
+                await self._record_outcome(endpoint_index, response.context)
         except MesaError as error:
             endpoint_index, statuses, self._last_status = -1, [], str(error)
             self._endpoints.fail_over(first_index)

@@ -49,7 +49,13 @@ class TransactionTracker:
     async def _run_submission(self, commitment: Commitment, *, checks_superseded: bool) -> list[Outcome]:
         """`checks_superseded` is needed if the caller may sign a superseded payment again."""
         wallet, transactions = self._wallet, self.transactions
-        submission = Submission(self._client.endpoints, self._client.verifier, transactions, commitment)
+        submission = Submission(
+            self._client.endpoints,
+            self._client.verifier,
+            self._client._record_outcome,
+            transactions,
+            commitment,
+        )
         is_raised, self._commitment = (self._commitment, commitment) == ("confirmed", "finalized"), commitment
         own: dict[int, SignedTransaction] = {}
         for index, transaction in enumerate(transactions):

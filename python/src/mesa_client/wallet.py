@@ -490,16 +490,17 @@ class Wallet:
         ]
 
     async def _read_nonce(self, options: ReadOptions) -> Response[int]:
-        """A trade sequence that the node does not show has its first nonce, so no node can overstate it."""
+        """A trade sequence that no node shows has its first nonce, so no node can overstate it."""
 
-        def verify_nonce(proof: AccountProof | StateProof) -> int:
+        def verify_nonce(proof: AccountProof | StateProof) -> int | None:
             if not self._uses_trade_nonces:
                 return verify_owner_proof(self.id, proof)
-            return verify_trade_sequence_proof(self.id, proof) if proof.trade_sequence else FIRST_TRADE_NONCE
+            return verify_trade_sequence_proof(self.id, proof) if proof.trade_sequence else None
 
-        return await self.client._read_state(
+        state = await self.client._read_state(
             self._fee_account, {**options, "commitment": "confirmed"}, verify_nonce
         )
+        return Response(state.context, FIRST_TRADE_NONCE if state.value is None else state.value)
 
     async def _refresh_nonce(self, options: ReadOptions | None = None) -> Response[int]:
         state = await self._read_nonce(options or {})

@@ -170,7 +170,8 @@ pub async fn run_subcommand(
                     .with_context(|| format!("cannot use {}", path.display()))?;
             }
             let transaction = draft.build_transaction()?;
-            let (catalog, state) = (Catalog::read(&client).await?, network.open_state_directory(&client)?);
+            let (catalog, state) =
+                (Catalog::read_verified(&client).await?, network.open_state_directory(&client)?);
             state.check_unproven(&client, draft.get_body(), Some(transaction.id)).await?;
             let report =
                 ExecutionReport::submit_transaction(&client, &state, transaction, commitment.into(), true)

@@ -133,26 +133,19 @@ async fn list_holds<'a>(
     Ok(resolved)
 }
 
-impl HoldArguments {
-    async fn find_hold<'a>(&self, sender: &'a Sender) -> anyhow::Result<ResolvedHold<'a>> {
-        let from = self.from.resolve_wallet(sender.get_client()).await?;
-        find_verified_hold(sender, from, sender.wallet.get_id(), self.id).await
-    }
-}
-
-async fn find_verified_hold(
-    sender: &Sender,
+async fn find_verified_hold<'a>(
+    client: &Client,
+    sender: &'a Sender,
     from: WalletId,
     to: WalletId,
     id: u64,
-) -> anyhow::Result<ResolvedHold<'_>> {
+) -> anyhow::Result<ResolvedHold<'a>> {
     // Both parties list a hold, and a private node shows only the sender's list.
-    let mut holds =
-        list_holds(sender.get_client(), &sender.catalog, sender.wallet.get_id()).await?.into_iter();
+    let mut holds = list_holds(client, &sender.catalog, sender.wallet.get_id()).await?.into_iter();
     let hold = holds.find(|found| (found.from, found.to, found.hold.hold_id) == (from, to, id));
     let found = hold.with_context(|| format!("wallet {from} has no live hold {id} for wallet {to}"))?;
     let owners = [(found.hold.from, from, found.asset.id), (found.hold.to, to, found.asset.id)];
-    verify_owners(sender.get_client(), owners).await.map(|()| found)
+    verify_owners(client, owners).await.map(|()| found)
 }
 
 impl ResolvedHold<'_> {
@@ -255,7 +248,10 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
             Command::Extend { to, id, add, expires_in, fee, signer } => {
                 let sender = open_payer(&signer, &network, fee).await?;
                 let payee = to.resolve_wallet(sender.get_client()).await?;
-                let found = find_verified_hold(&sender, sender.wallet.get_id(), payee, id).await?;
+                let find_hold = async |client: &Client| {
+                    find_verified_hold(client, &sender, sender.wallet.get_id(), payee, id).await
+                };
+                let found = sender.get_client().retry_on_each_node(find_hold).await?;
                 let added_amount = add.map_or(Ok(0), |text| parse_positive_amount(&text, found.asset))?;
                 let expiry_slot = match expires_in {
                     Some(expires_in) => estimate_expiry_slot(&sender, expires_in).await?,
@@ -267,18 +263,27 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
             }
             Command::Capture { hold, amount, keep_remainder, signer } => {
                 let sender = signer.open_sender(&network).await?;
-                let found = hold.find_hold(&sender).await?;
-                let amount = match amount {
-                    Some(text) => parse_positive_amount(&text, found.asset)?,
-                    None => found.prove_amount(sender.get_client()).await?,
+                let payer = hold.from.resolve_wallet(sender.get_client()).await?;
+                let prepare_capture = async |client: &Client| {
+                    let found =
+                        find_verified_hold(client, &sender, payer, sender.wallet.get_id(), hold.id).await?;
+                    let amount = match &amount {
+                        Some(text) => parse_positive_amount(text, found.asset)?,
+                        None => found.prove_amount(sender.get_client()).await?,
+                    };
+                    build_capture(client, &found.hold, amount, keep_remainder).await
                 };
-                let instruction =
-                    build_capture(sender.get_client(), &found.hold, amount, keep_remainder).await?;
+                let instruction = sender.get_client().retry_on_each_node(prepare_capture).await?;
                 sender.execute_instruction(instruction, output).await
             }
             Command::Void { hold, signer } => {
                 let sender = signer.open_sender(&network).await?;
-                let HoldInfo { from, to, hold_id, .. } = hold.find_hold(&sender).await?.hold;
+                let payer = hold.from.resolve_wallet(sender.get_client()).await?;
+                let find_hold = async |client: &Client| {
+                    find_verified_hold(client, &sender, payer, sender.wallet.get_id(), hold.id).await
+                };
+                let HoldInfo { from, to, hold_id, .. } =
+                    sender.get_client().retry_on_each_node(find_hold).await?.hold;
                 sender.execute_instruction(Instruction::VoidHold { from, to, hold_id }, output).await
             }
             Command::List(owner) => {

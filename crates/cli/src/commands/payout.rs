@@ -303,13 +303,12 @@ impl<'a> Payout<'a> {
             }
         }
         report_line_errors(&errors)?;
-        // A wrong account would also hide its earlier payments.
-        let list_owners = |Transfer { row, leg, .. }: &Transfer<'_>| {
-            let Payment { wallet, asset, .. } = row.payment;
-            [(leg.to, wallet, asset), (leg.from, self.sender.wallet.get_id(), asset)]
+        let check_ledger = async || self.check_ledger(&transfers, journal_state, choices).await;
+        let is_contradiction = |error: &anyhow::Error| {
+            error.downcast_ref().is_some_and(mesa_client::ClientError::is_contradiction)
         };
-        accounts.verify_owners(transfers.iter().flat_map(list_owners)).await?;
-        let (plan, checkpoint) = self.check_ledger(&transfers, journal_state, choices).await?;
+        let (plan, checkpoint) =
+            self.sender.get_client().retry_from_next_node(check_ledger, is_contradiction).await?;
         self.check_transfers(&plan.transfers, &accounts)?;
         let totals = check_funds(&self.sender, &plan.transfers, self.uses_batches, 0).await?;
         Ok((plan, totals, checkpoint))

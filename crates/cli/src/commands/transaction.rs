@@ -49,7 +49,11 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
             network.connect_for_history().await?
         };
         let stale_options = find_stale_archive_options(&client).await?;
-        let catalog = Catalog::read_with(&client, stale_options.unwrap_or(ReadOptions::CONFIRMED)).await?;
+        let catalog_options = stale_options.unwrap_or(ReadOptions::CONFIRMED);
+        let catalog = match arguments.verify {
+            true => Catalog::read_verified_with(&client, catalog_options).await?,
+            false => Catalog::read_with(&client, catalog_options).await?,
+        };
         if let Some(id) = arguments.id {
             let (source, mut record) = match stale_options {
                 Some(options) => {
@@ -65,31 +69,31 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
                 let options = ReadOptions::from(record.commitment).with_min_slot(record.slot);
                 let proven = source.get_verified_receipt(id, options).await?;
                 ensure!(
-                    record.receipt.matches_proven(&proven.value) && proven.context.slot == record.slot,
+                    record.receipt.matches_proven(&proven.value)
+                        && (proven.context.slot, proven.context.height) == (record.slot, record.height),
                     "the validator's receipt differs from the proven one"
                 );
                 if record.transaction.0.is_empty() {
                     check_against_proof(&source, &record).await?;
                 }
-                // Only proven values are shown.
+                // Only the time has no proof.
                 (record.receipt, record.original) = (proven.value, None);
                 if record.receipt.has_unknown_value() {
                     eprintln!(
                         "warning: part of the receipt is of a later rules version, and shown as unknown; upgrade mesa"
                     );
                 }
-                match source.get_chain_tip() {
-                    Some(tip) => {
-                        eprintln!("The receipt is verified as part of the earlier chain {}", tip.chain_id)
-                    }
-                    None => {
-                        eprintln!("The receipt is verified against the signatures of over 2/3 of the stake")
-                    }
-                }
             } else {
                 check_against_proof(&source, &record).await?;
             }
-            let text = format_record(&client, &catalog, &record).await?;
+            let text = format_record(&client, &catalog, &record, arguments.verify).await?;
+            match source.get_chain_tip() {
+                _ if !arguments.verify => {}
+                Some(tip) => {
+                    eprintln!("The receipt is verified as part of the earlier chain {}", tip.chain_id)
+                }
+                None => eprintln!("The receipt is verified against the signatures of over 2/3 of the stake"),
+            }
             return output.print_result(&record, || text);
         }
         let reference = arguments.reference.unwrap_or_default();
@@ -123,7 +127,7 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         }
         let mut paragraphs = Vec::new();
         for record in &page.items {
-            paragraphs.push(format_record(&client, &catalog, record).await?);
+            paragraphs.push(format_record(&client, &catalog, record, false).await?);
         }
         paragraphs.extend(describe_continuation(&page));
         output.print_result(&page, || paragraphs.join("\n\n"))
@@ -283,6 +287,7 @@ async fn format_record(
     client: &Client,
     catalog: &Catalog,
     record: &TransactionRecord,
+    verifies_owners: bool,
 ) -> anyhow::Result<String> {
     let TransactionRecord { slot, commitment, receipt, .. } = record;
     let code = match (receipt.code, &record.original) {
@@ -312,5 +317,5 @@ async fn format_record(
     if !record.reference.is_empty() && list_batch_references(record).is_none() {
         text += &format!(", reference {}", escape_for_terminal(&record.reference));
     }
-    Ok(text + &format_events(client, catalog, record).await?)
+    Ok(text + &format_events(client, catalog, record, verifies_owners).await?)
 }

@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt};
 use mesa_api::methods::GetWallet;
 use mesa_api::{AccountInfo, ErrorCode, ReadOptions, WalletInfo};
-use mesa_types::{AccountId, AssetId, Instruction, WalletId};
+use mesa_client::Client;
+use mesa_types::{AssetId, Instruction, WalletId};
 
 use super::earlier_payments::Transfer;
 use super::results::{Totals, start_progress_bar};
@@ -18,13 +19,47 @@ const CONCURRENT_LOOKUPS: usize = 256;
 /// Fewer payees in one asset are read and proven singly, which every node supports.
 const MIN_LIST_PAYEES: usize = 32;
 
-/// The accounts that the rows of a payout need.
+/// The accounts that the rows of a payout need, each with a proven wallet and asset.
 pub struct Accounts<'a> {
     sender: &'a Sender,
-    /// The payees that a list proof has shown.
-    proven_accounts: HashMap<(WalletId, AssetId), AccountInfo>,
-    /// The payer and the other payees, without a proof. `None` means that the wallet does not exist.
-    wallets: HashMap<WalletId, Option<WalletInfo>>,
+    found: FoundAccounts,
+}
+
+#[derive(Default)]
+struct FoundAccounts {
+    accounts: HashMap<(WalletId, AssetId), AccountInfo>,
+    missing_wallets: BTreeSet<WalletId>,
+}
+
+impl FoundAccounts {
+    /// Reads the account of each of `keys` with its wallet, and proves the owners.
+    async fn read_accounts(client: &Client, keys: &[(WalletId, AssetId)]) -> anyhow::Result<Self> {
+        let ids = BTreeSet::from_iter(keys.iter().map(|(wallet, _)| *wallet));
+        let progress = start_progress_bar("Checking recipients", ids.len());
+        let read_wallet =
+            async |wallet| match client.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await {
+                Err(error) if error.get_code() == Some(ErrorCode::NotFound) => Ok((wallet, None)),
+                response => response.map(|response| (wallet, Some(response.value))),
+            };
+        let lookups = futures_util::stream::iter(ids).map(read_wallet).buffer_unordered(CONCURRENT_LOOKUPS);
+        let wallets: HashMap<_, Option<WalletInfo>> =
+            lookups.inspect(|_| progress.inc(1)).try_collect().await?;
+        let mut found = Self::default();
+        for key @ (wallet, asset) in keys {
+            match &wallets[wallet] {
+                Some(info) => {
+                    found.accounts.extend(info.find_account(*asset).map(|account| (*key, *account)))
+                }
+                None => _ = found.missing_wallets.insert(*wallet),
+            }
+        }
+        let owners = found.accounts.iter().map(|((wallet, asset), account)| (account.id, *wallet, *asset));
+        verify_owners(client, owners).await.map(|()| found)
+    }
+
+    fn is_payable(&self, key: &(WalletId, AssetId)) -> bool {
+        self.accounts.get(key).is_some_and(|account| !account.is_frozen)
+    }
 }
 
 impl<'a> Accounts<'a> {
@@ -43,41 +78,33 @@ impl<'a> Accounts<'a> {
             proven_accounts
                 .extend(accounts.into_iter().map(|account| ((account.wallet, account.asset), account)));
         }
-        let unproven_payees =
-            payees.iter().filter(|(asset, wallet)| !proven_accounts.contains_key(&(*wallet, *asset)));
-        let mut ids = BTreeSet::from_iter(unproven_payees.map(|(_, wallet)| *wallet));
-        ids.extend(payees.first().map(|_| sender.wallet.get_id()));
-        let progress = start_progress_bar("Checking recipients", ids.len());
-        let read_wallet =
-            async |wallet| match client.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await {
-                Err(error) if error.get_code() == Some(ErrorCode::NotFound) => Ok((wallet, None)),
-                response => response.map(|response| (wallet, Some(response.value))),
-            };
-        let lookups = futures_util::stream::iter(ids).map(read_wallet).buffer_unordered(CONCURRENT_LOOKUPS);
-        let wallets = lookups.inspect(|_| progress.inc(1)).try_collect().await?;
-        Ok(Self { sender, proven_accounts, wallets })
+        let list_keys =
+            |(asset, wallet): &(AssetId, WalletId)| [(*wallet, *asset), (sender.wallet.get_id(), *asset)];
+        let mut keys = Vec::from_iter(BTreeSet::from_iter(payees.iter().flat_map(list_keys)));
+        keys.retain(|key| !proven_accounts.contains_key(key));
+        let mut found = client
+            .retry_on_each_node(async |client| FoundAccounts::read_accounts(client, &keys).await)
+            .await?;
+        // No proof shows that an account is missing, and none that was read shows that it is frozen.
+        keys.retain(|key| !found.is_payable(key));
+        let read_payable = async |client: &Client| {
+            let other = FoundAccounts::read_accounts(client, &keys).await.map_err(drop)?;
+            keys.iter().all(|key| other.is_payable(key)).then_some(other.accounts).ok_or(())
+        };
+        if !keys.is_empty() {
+            found.accounts.extend(client.retry_on_each_node(read_payable).await.unwrap_or_default());
+        }
+        found.accounts.extend(proven_accounts);
+        Ok(Self { sender, found })
     }
 
     /// `wallet` is the payer or a payee.
     pub fn find_account(&self, wallet: WalletId, asset: AssetId) -> anyhow::Result<&AccountInfo> {
-        if let Some(account) = self.proven_accounts.get(&(wallet, asset)) {
+        if let Some(account) = self.found.accounts.get(&(wallet, asset)) {
             return Ok(account);
         }
-        let info =
-            self.wallets[&wallet].as_ref().with_context(|| format!("wallet {wallet} does not exist"))?;
-        let asset = self.sender.catalog.get_asset(asset)?;
-        info.find_account(asset.id).with_context(|| describe_missing_account(wallet, asset))
-    }
-
-    /// Proves the wallet and the asset of each of `accounts` that has no proof yet.
-    pub async fn verify_owners(
-        &self,
-        accounts: impl Iterator<Item = (AccountId, WalletId, AssetId)>,
-    ) -> anyhow::Result<()> {
-        let is_unproven = |(id, wallet, asset): &(AccountId, _, _)| {
-            self.proven_accounts.get(&(*wallet, *asset)).is_none_or(|account| account.id != *id)
-        };
-        verify_owners(self.sender.get_client(), accounts.filter(is_unproven)).await
+        ensure!(!self.found.missing_wallets.contains(&wallet), "wallet {wallet} does not exist");
+        bail!(describe_missing_account(wallet, self.sender.catalog.get_asset(asset)?))
     }
 }
 
@@ -105,14 +132,18 @@ pub async fn check_funds(
         *debits.entry((wallet.get_fee_payer(), AssetId::FEE)).or_default() += fees;
     }
     for ((payer, asset), total) in debits {
-        let account = find_account(sender.get_client(), payer, catalog.get_asset(asset)?).await?;
-        let available = i128::from(account.balance.saturating_sub(account.held));
-        let [actual, expected] = [available, total].map(|amount| catalog.format_funds(asset, amount));
-        // A private node hides the balance of a sponsor with an external signer.
-        ensure!(
-            available >= total || account.is_hidden,
-            "wallet {payer} has {actual} available, expected at least {expected} for {purpose}"
-        );
+        let check_account = async |client: &Client| {
+            let account = find_account(client, payer, catalog.get_asset(asset)?).await?;
+            let available = i128::from(account.balance.saturating_sub(account.held));
+            let [actual, expected] = [available, total].map(|amount| catalog.format_funds(asset, amount));
+            // A private node hides the balance of a sponsor with an external signer.
+            ensure!(
+                available >= total || account.is_hidden,
+                "wallet {payer} has {actual} available, expected at least {expected} for {purpose}"
+            );
+            Ok(())
+        };
+        sender.get_client().retry_on_each_node(check_account).await?;
     }
     Ok(totals)
 }

@@ -8,7 +8,7 @@ use futures_util::{StreamExt, TryStreamExt};
 use mesa_api::encoding::Base64;
 use mesa_api::methods::{FindHeight, GetBlock, GetHold, GetTransactionByNonce, GetWallet};
 use mesa_api::{ErrorCode, EventInfo, HoldInfo, ReadOptions, TransactionRecord};
-use mesa_client::Client;
+use mesa_client::{Client, ClientError};
 use mesa_storage::BlockTimeRule;
 use mesa_types::receipt::HoldCloseReason;
 use mesa_types::{AccountId, AssetId, ChainId, Instruction, Leg, Slot, Transaction, TransactionId, WalletId};
@@ -300,7 +300,8 @@ impl<'a> Search<'a> {
             }
             Err(_) => client.read(&method, self.options).await?.value,
         };
-        record.map(Some).with_context(|| format!("the validator shows no transaction with nonce {nonce}"))
+        let message = || format!("the validator shows no transaction with nonce {nonce}");
+        Ok(Some(record.ok_or_else(|| ClientError::InvalidResponse(message()))?))
     }
 
     /// Returns the record that placed a hold, unless it is pruned, or `needs_proof` and has none.

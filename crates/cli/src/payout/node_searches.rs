@@ -4,7 +4,7 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{anyhow, ensure};
 use futures_util::StreamExt;
 use mesa_api::methods::{FindHeight, GetSlot};
 use mesa_api::{ErrorCode, ReadOptions};
@@ -136,9 +136,9 @@ async fn search_node(
     let Ok(payments) = node_search.search_history(false, |_| Ok(())).await else { return Ok(None) };
     let payments = match payments.iter().all(|earlier| known_keys.contains(&build_key(earlier))) {
         true => Vec::new(),
-        false => node_search.search_history(true, |_| Ok(())).await.with_context(|| {
-            format!(
-                "{} lists another payment, but does not prove it; if that repeats, remove it from --rpc",
+        false => node_search.search_history(true, |_| Ok(())).await.map_err(|error| {
+            anyhow!(
+                "{} lists another payment, but does not prove it; if that repeats, remove it from --rpc: {error:#}",
                 mesa_client::redact_address(address)
             )
         })?,

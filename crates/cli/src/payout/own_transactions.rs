@@ -7,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 use futures_util::{Stream, StreamExt};
 use mesa_api::methods::GetTransactionByNonce;
 use mesa_api::{ErrorCode, EventInfo, HoldInfo, ReadOptions, TransactionRecord};
-use mesa_client::{Connection, SignedTransaction};
+use mesa_client::{ClientError, Connection, SignedTransaction};
 use mesa_types::{AccountId, Code, Slot, TransactionId};
 
 use super::earlier_payments::{Search, verify_records};
@@ -117,7 +117,10 @@ impl<'a> OwnTransactions<'a> {
         for record in &records {
             self.insert_record(record)?;
             if let Some(account) = self.accounts.iter().find(|id| !list_postings(record, **id).is_empty()) {
-                bail!("the validator's history of account {account} omits transaction {}", record.receipt.id);
+                bail!(ClientError::InvalidResponse(format!(
+                    "the validator's history of account {account} omits transaction {}",
+                    record.receipt.id
+                )));
             }
         }
         Ok(())

@@ -349,9 +349,10 @@ impl Rounds<'_> {
     ) -> anyhow::Result<Vec<(Outcome, Option<Resolution>)>> {
         let mut tracker = wallet.track_transactions(transactions, false);
         tracker.wait_for_outcomes(Commitment::Confirmed).await?;
-        let outcomes = Vec::from_iter(tracker.iter_outcomes().cloned());
+        let mut outcomes = Vec::from_iter(tracker.iter_outcomes().cloned());
         if outcomes.iter().any(|outcome| matches!(outcome, Outcome::Executed(_))) {
-            tracker.prove_outcomes().await?;
+            let (proven, result) = tracker.prove_or_replace_outcomes(Commitment::Confirmed).await;
+            outcomes = result.map(|()| proven)?;
         }
         if let Some(record) = outcomes.iter().rev().find_map(Outcome::get_applied) {
             self.sender.state.log_nonce(record);

@@ -38,9 +38,10 @@ pub fn check_running_balance<'a>(
         balance += posting.amount;
         ensure!(
             i128::from(posting.balance) == balance,
-            "the validator's history is inconsistent: the balance after transaction {} is {} minor units, expected {balance}",
-            posting.record.receipt.id,
-            posting.balance
+            ClientError::InvalidResponse(format!(
+                "the validator's history is inconsistent: the balance after transaction {} is {} minor units, expected {balance}",
+                posting.record.receipt.id, posting.balance
+            ))
         );
     }
     Ok(balance)
@@ -148,9 +149,9 @@ impl AccountHistory<'_> {
         ensure!(
             balance == closing_balance,
             add_cause(
-                anyhow!(
+                anyhow!(ClientError::InvalidResponse(format!(
                     "the validator's history is inconsistent: the postings of account {account} end at {balance} minor units, expected {closing_balance}"
-                ),
+                ))),
                 unknown_event_id
             )
         );

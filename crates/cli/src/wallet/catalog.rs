@@ -56,7 +56,12 @@ impl Catalog {
 
     /// Reads a catalog with a proof. Use it to sign or to verify an amount.
     pub async fn read_verified(client: &Client) -> anyhow::Result<Self> {
-        let proven = client.get_verified_catalog(ReadOptions::CONFIRMED).await;
+        Self::read_verified_with(client, ReadOptions::CONFIRMED).await
+    }
+
+    /// Like [`Self::read_verified`] for a catalog that is at least as recent as `options` requires.
+    pub async fn read_verified_with(client: &Client, options: ReadOptions) -> anyhow::Result<Self> {
+        let proven = client.get_verified_catalog(options).await;
         let proven = proven.context("no validator proves the assets and markets")?.value;
         Ok(Self::new(client, proven.assets, proven.markets))
     }
@@ -183,8 +188,11 @@ pub async fn find_verified_account(
     wallet: WalletId,
     asset: &AssetInfo,
 ) -> anyhow::Result<AccountInfo> {
-    let account = find_account(client, wallet, asset).await?;
-    verify_owners(client, [(account.id, wallet, asset.id)]).await.map(|()| account)
+    let prove_account = async |client: &Client| {
+        let account = find_account(client, wallet, asset).await?;
+        verify_owners(client, [(account.id, wallet, asset.id)]).await.map(|()| account)
+    };
+    client.retry_on_each_node(prove_account).await
 }
 
 /// Proves that each of `accounts` has the wallet and the asset that are given with it, which never change.
@@ -202,9 +210,14 @@ pub async fn read_verified_accounts(
     ids: impl IntoIterator<Item = AccountId>,
     min_slot: Slot,
 ) -> anyhow::Result<HashMap<AccountId, AccountInfo>> {
-    let accounts = read_accounts(client, ids, min_slot).await?;
-    verify_owners(client, accounts.iter().map(|(id, account)| (*id, account.wallet, account.asset))).await?;
-    Ok(accounts)
+    let ids = Vec::from_iter(ids);
+    let prove_accounts = async |client: &Client| {
+        let accounts = read_accounts(client, ids.iter().copied(), min_slot).await?;
+        verify_owners(client, accounts.iter().map(|(id, account)| (*id, account.wallet, account.asset)))
+            .await?;
+        Ok(accounts)
+    };
+    client.retry_on_each_node(prove_accounts).await
 }
 
 pub fn describe_missing_account(wallet: WalletId, asset: &AssetInfo) -> String {

@@ -149,13 +149,13 @@ impl ExecutionReport {
                 finalize_ms = get_elapsed_ms();
             }
         }
-        let outcome = tracker.iter_outcomes().next().expect("the transaction is reported").clone();
+        let (mut outcomes, result) = tracker.prove_or_replace_outcomes(commitment).await;
+        let outcome = outcomes.remove(0);
         let (record, error) = match &outcome {
             Outcome::Executed(record) => (Some((**record).clone()), None),
             Outcome::Refused(error) => (None, Some((**error).clone())),
             Outcome::Superseded | Outcome::Expired => (None, None),
         };
-        let result = tracker.prove_outcomes().await;
         let is_proven = match record {
             Some(_) => result.map(|()| true).with_context(|| describe_missing_proof(id))?,
             None => {
@@ -229,7 +229,7 @@ impl ExecutionReport {
             text += &format!(" in slot {}\nConfirmed in {confirm_ms:.0} ms", record.slot);
             text.extend(self.finalize_ms.map(|finalize_ms| format!(", finalized in {finalize_ms:.0} ms")));
             // The transaction has ended, so a failed read must not make the command look failed.
-            text += &format_events(client, catalog, record).await.unwrap_or_default();
+            text += &format_events(client, catalog, record, true).await.unwrap_or_default();
         }
         output.print_result(&self, || text)?;
         if self.record.is_some() {

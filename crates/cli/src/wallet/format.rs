@@ -187,6 +187,7 @@ pub async fn format_events(
     client: &mesa_client::Client,
     catalog: &Catalog,
     record: &TransactionRecord,
+    verifies_owners: bool,
 ) -> anyhow::Result<String> {
     let events = &record.receipt.events;
     let account_ids = events.iter().flat_map(|event| match *event {
@@ -197,7 +198,10 @@ pub async fn format_events(
         }
         _ => Vec::new(),
     });
-    let accounts = super::catalog::read_accounts(client, account_ids, record.slot).await?;
+    let accounts = match verifies_owners {
+        true => super::catalog::read_verified_accounts(client, account_ids, record.slot).await?,
+        false => super::catalog::read_accounts(client, account_ids, record.slot).await?,
+    };
     let format_funds = |account, amount| catalog.format_funds(accounts[&account].asset, amount);
     let format_change = |verb: &str, change: mesa_api::BalanceEvent| {
         let (amount, balance) =

@@ -89,17 +89,27 @@ fn demo_wallets_of_another_chain_allow_no_id() {
 }
 
 #[test]
-fn errors_omit_the_password_and_the_query_of_a_url() {
+fn errors_show_only_the_host_of_a_url() {
     let shell = Shell::start(1);
     let host = shell.cluster.get_rpc_address(0);
-    // One URL fails at the transport, and the other serves an unexpected chain.
-    for scheme in ["ftp", "http"] {
-        let url = format!("{scheme}://bank:dummy-1@{host}/?key=dummy-2");
-        let output = shell
-            .build_command(&format!("balance 1 --rpc {url} --chain-id {}", ChainId::ZERO))
-            .output()
-            .unwrap();
-        let message = String::from_utf8(output.stderr).unwrap();
-        assert!(message.contains(&format!("{scheme}://{host}/")) && !message.contains("dummy"), "{message}");
+    // One scheme fails at the transport, and the other serves an unexpected chain.
+    for (url, expected) in [
+        (format!("ftp://bank:dummy-1@{host}/dummy-2?key=dummy-3"), format!("ftp://{host}/...")),
+        (format!("http://bank:dummy-1@{host}/?key=dummy-2"), format!("http://{host}/...")),
+        (format!("ftp://bank:dummy-1/dummy-2@{host}"), "ftp://...".into()),
+        (format!("ftp://dummy-1:1?dummy-2@{host}"), "ftp://...".into()),
+        (format!("ftp://bank:dummy-1,ftp://{host}"), "ftp://".into()),
+    ] {
+        for command in [
+            format!("balance 1 --chain-id {}", ChainId::ZERO),
+            "status".into(),
+            "audit --genesis mesa-data/genesis.json".into(),
+        ] {
+            if url.starts_with("ftp") || command.starts_with("balance") {
+                let output = shell.build_command(&format!("{command} --rpc {url}")).output().unwrap();
+                let message = String::from_utf8(output.stderr).unwrap();
+                assert!(message.contains(&expected) && !message.contains("dummy"), "{command}: {message}");
+            }
+        }
     }
 }

@@ -242,7 +242,7 @@ fn relay_does_not_count_as_the_validator_that_it_asks() {
     network.shell.write_file("rows.csv", "wallet,amount,asset,reference\n3,50,EUR,INV-1\n");
     let relay = Proxy::start(&network.addresses[1], None);
     let addresses = [&network.proxy.address, &relay.address];
-    for signing in [Signing::Relayed, Signing::Removed] {
+    for signing in [Signing::Relayed, Signing::Removed, Signing::UnsignedRelease] {
         let alteration = Some(("getHistory", (|page| page["items"] = json!([])) as crate::proxy::Alteration));
         network.proxy.set_faults(Faults { alteration, ..Faults::default() });
         relay.set_faults(Faults { alteration, signing, ..Faults::default() });
@@ -269,12 +269,84 @@ fn relay_does_not_count_as_the_validator_that_it_asks() {
 }
 
 #[test]
-fn validator_of_a_release_without_signed_responses_counts() {
+fn validator_of_a_release_without_signed_responses_needs_trust() {
     let network = FaultyNetwork::start(mesa_node::Access::Private);
     network.proxy.set_faults(Faults { signing: Signing::UnsignedRelease, ..Faults::default() });
     network.shell.write_file("rows.csv", "wallet,amount,asset,reference\n3,50,EUR,INV-1\n");
     let command = format!("payout rows.csv --key alice --rpc {}", network.addresses[..2].join(","));
-    assert_eq!(network.shell.run_json(&command)["paid"], 1);
+    network.shell.assert_failure(&command, "list more validators of a release after 0.4.0");
+    assert_eq!(network.shell.run_json(&format!("{command} --trust-node"))["paid"], 1);
+}
+
+#[test]
+fn second_node_reveals_a_payment_that_a_trusted_node_omits() {
+    let network = FaultyNetwork::start_public();
+    network.send_settlement("--leg bob,alice,50,EUR --leg alice,carol,50,EUR");
+    network.shell.write_file("rows.csv", "wallet,amount,asset,reference\n3,50,EUR,INV-1\n");
+    network.proxy.alter_values("getHistory", |page| page["items"] = json!([]));
+    let addresses = network.addresses[..2].join(",");
+    let command = format!("payout rows.csv --key alice --skip-paid --trust-node --rpc {addresses}");
+    assert_eq!(network.shell.run_json(&command)["already_paid"], 1);
+}
+
+#[test]
+fn commands_use_other_nodes_after_a_wrong_account() {
+    let network = FaultyNetwork::start_public();
+    let alterations: [crate::proxy::Alteration; 3] = [
+        |wallet| wallet["accounts"][1]["id"] = 1.into(),
+        |wallet| wallet["accounts"].as_array_mut().unwrap().truncate(1),
+        |wallet| wallet["accounts"][1]["isFrozen"] = true.into(),
+    ];
+    for (index, alter) in alterations.into_iter().enumerate() {
+        network.proxy.alter_values("getWallet", alter);
+        network.shell.write_file("rows.csv", format!("wallet,amount,asset,reference\n2,1,EUR,INV-{index}\n"));
+        for command in [
+            "hold place --key alice --to bob --asset EUR --amount 1 --expires-in 1h",
+            &format!("hold capture --key bob --from alice --id {}", 3 * index),
+            "transfer --key alice --to bob --asset EUR --amount 1",
+            &format!("payout rows.csv --key alice --id {index}"),
+        ] {
+            network.shell.run_text(&network.add_addresses(command));
+        }
+    }
+    assert_eq!(network.shell.read_balance("bob", "EUR"), "1000009.00");
+}
+
+#[test]
+fn omitted_trade_sequence_comes_from_another_node() {
+    let network = FaultyNetwork::start_public();
+    network.shell.run_text("keygen trading.json");
+    network.shell.run_text("wallet set-trade-key --key alice --new-key trading.json");
+    network.shell.run_text("order deposit --key alice --amount 5000");
+    network.proxy.alter_values("getAccountProof", |proof| proof["tradeSequence"] = Value::Null);
+    for price in [400, 401] {
+        let command = format!("order place --key trading.json --side buy --quantity 1 --price {price}");
+        network.shell.run_text(&network.add_addresses(&command));
+    }
+}
+
+#[test]
+fn confirmed_read_waits_for_no_overstated_outcome_slot() {
+    const SLOT_OFFSET: u64 = 1_000_000;
+    let shell = Shell::start(1);
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    let overstate_slot = |response: &mut Value| {
+        let slot = &mut response["result"]["context"]["slot"];
+        *slot = (slot.as_u64().unwrap() + SLOT_OFFSET).into();
+    };
+    proxy.set_faults(Faults {
+        response_alteration: Some(("submitAndWait", overstate_slot)),
+        ..Faults::default()
+    });
+    Runtime::new().unwrap().block_on(async {
+        let client = Client::connect(&[&proxy.address], ClientOptions::default()).await.unwrap();
+        let key = shell.cluster.get_directory().read_wallet("alice").unwrap().key;
+        let wallet = Wallet::open(client.clone(), WalletId(1), key).await.unwrap();
+        wallet.execute_instruction(build_transfer(5), Commitment::Confirmed).await.unwrap();
+        client.read(&mesa_api::methods::GetSlot {}, ReadOptions::CONFIRMED).await.unwrap();
+    });
+    let parameters = proxy.list_parameters("getSlot");
+    assert!(parameters.iter().all(|request| request["minContextSlot"].as_u64() < Some(SLOT_OFFSET)));
 }
 
 #[test]
@@ -468,4 +540,54 @@ fn verified_account_has_a_confirmed_balance() {
         });
         assert_eq!(read_account().await, expected);
     });
+}
+
+#[test]
+fn capture_takes_no_reference_of_another_wallets_hold() {
+    let network = FaultyNetwork::start_public();
+    for (payer, reference) in [("alice", "HOTEL-7"), ("carol", "ORDER-666")] {
+        network.shell.run_text(&format!(
+            "hold place --key {payer} --to bob --asset EUR --amount 9 --expires-in 1h --reference {reference}"
+        ));
+    }
+    // Only the lookup of the placement asks for one account.
+    network.proxy.alter_values("getBalances", |accounts| {
+        if let [account] = &mut accounts.as_array_mut().unwrap()[..] {
+            account["wallet"] = 3.into();
+        }
+    });
+    let command = "hold capture --key bob --from alice --id 0 --amount 4 --keep-remainder";
+    assert_eq!(network.shell.run_json(&network.add_addresses(command))["record"]["reference"], "HOTEL-7");
+}
+
+#[test]
+fn verified_transaction_and_report_have_the_proven_payee_and_asset() {
+    let network = FaultyNetwork::start_public();
+    let command = "transfer --key alice --to carol --asset ACME --amount 1000";
+    let id = network.shell.run_json(command)["id"].as_str().unwrap().to_owned();
+    let alterations: [(_, crate::proxy::Alteration); 2] = [
+        ("getBalances", |accounts| {
+            for account in accounts.as_array_mut().unwrap() {
+                (account["wallet"], account["asset"]) = (2.into(), 1.into());
+            }
+        }),
+        ("getAssets", |assets| assets[2]["symbol"] = "GOLD".into()),
+    ];
+    for (method, alter) in alterations {
+        network.proxy.alter_values(method, alter);
+        for command in [&format!("transaction {id} --verify"), command] {
+            let text = network.shell.run_text(&network.add_addresses(command));
+            assert!(text.contains("credit 1000 ACME: wallet 3"), "{text}");
+        }
+    }
+}
+
+#[test]
+fn payout_searches_another_node_after_an_inconsistent_history() {
+    let network = FaultyNetwork::start_public();
+    network.shell.run_text("transfer --key alice --to bob --asset EUR --amount 50 --reference INV-1");
+    network.shell.write_file("rows.csv", "wallet,amount,asset,reference\n2,50,EUR,INV-1\n");
+    network.proxy.alter_values("getHistory", |page| page["items"] = json!([]));
+    let command = "payout rows.csv --key alice --skip-paid --state-dir other";
+    assert_eq!(network.shell.run_json(&network.add_addresses(command))["already_paid"], 1);
 }

@@ -146,7 +146,10 @@ impl<'a> Submission<'a> {
             .iter()
             .any(|status| matches!(status, TransactionStatus::Refused { error } if error.is_retryable()));
         if statuses.iter().any(TransactionStatus::is_final) {
-            endpoints.record_outcome(endpoint_index, context);
+            match self.client.bound_outcome_context(endpoint_index, context).await {
+                Some(context) => endpoints.record_outcome(endpoint_index, context),
+                None => endpoints.avoid_endpoint(endpoint_index),
+            }
             self.progress_time = Instant::now();
         }
         let mut gaps = Vec::new();

@@ -1,6 +1,6 @@
 //! Revokes a trade key in the nonce sequence that the key cannot use.
 
-use mesa_api::methods::{GetStatus, GetWallet};
+use mesa_api::methods::GetStatus;
 use mesa_api::{Commitment, ReadOptions};
 use mesa_types::sequence::TRADE_NONCE_RULES_VERSION;
 use mesa_types::{Instruction, PublicKey};
@@ -29,7 +29,7 @@ impl Wallet {
 
     /// Returns what [`Self::revoke_trade_key`] executes, for a caller that stores the transaction or writes a draft.
     pub async fn prepare_revocation(&self) -> Result<Revocation, ClientError> {
-        let info = self.client.read(&GetWallet { wallet: self.id }, ReadOptions::CONFIRMED).await?.value;
+        let info = self.client.read_signing_wallet(self.id, None).await?;
         let has_trade_nonces = info.is_trade_key_granted
             || self.client.call(&GetStatus {}).await?.value.rules_version >= TRADE_NONCE_RULES_VERSION;
         Ok(match info.trade_key.filter(|_| has_trade_nonces) {

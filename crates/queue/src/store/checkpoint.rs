@@ -57,6 +57,11 @@ impl Store {
         Ok(ids.iter().copied().find(|id| !rows.contains(&(id.to_string(),))))
     }
 
+    /// Whether a worker of release 0.4.0 has written to the store.
+    pub(crate) async fn is_from_release_0_4_0(&self) -> Result<bool, QueueError> {
+        Ok(!self.0.fetch_rows::<(i64,)>(Statement::new("find_release_0_4_0_row", [])).await?.is_empty())
+    }
+
     pub(crate) async fn stop_queue(&self, missing_id: TransactionId) -> Result<(), QueueError> {
         let stop = Statement::new("stop_queue", [encode_text(missing_id)]);
         self.0.commit_statements(vec![Statement::new("revoke_lease", []), stop]).await.map(drop)

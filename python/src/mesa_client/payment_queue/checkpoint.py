@@ -39,9 +39,9 @@ async def _check_nonces(wallet: Wallet, store: Store, nonces: Iterable[int]) -> 
     nonces = list(nonces)
     for start in range(0, len(nonces), _CONCURRENT_PROOFS):
         try:
-            transactions = await asyncio.gather(
+            proofs = await asyncio.gather(
                 *(
-                    wallet.client._prove_nonce_transaction(wallet.id, nonce)
+                    wallet.client._prove_nonce_on_any_chain(wallet.id, nonce)
                     for nonce in nonces[start : start + _CONCURRENT_PROOFS]
                 )
             )
@@ -52,7 +52,7 @@ async def _check_nonces(wallet: Wallet, store: Store, nonces: Iterable[int]) -> 
                 f"it cannot be checked against the wallet's transactions from nonce {nonces[start]} "
                 f"({error}); list an archive or, if the store has lost no commit, call resume_store"
             ) from error
-        await _check_ids(store, [item.id for item in transactions if read_salt(item) == wallet._salt])
+        await _check_ids(store, [item.id for item, _ in proofs if read_salt(item) == wallet._salt])
 
 
 async def check_store(wallet: Wallet, store: Store, progress: Progress) -> None:

@@ -161,6 +161,9 @@ class PostgresDatabase:
             import asyncpg
         except ImportError as error:
             raise ImportError("a PostgreSQL store needs the extra mesa-client[postgres]") from error
+        # The driver would print the start of such a password as a port or a host.
+        if re.search("://[^/?#]*[/?#][^=]*@", url):
+            raise ValueError("store has an @ after its host, expected percent-encoding in a password")
         # A plan that was cached while a table was small would scan it when it is large.
         settings = {
             "synchronous_commit": "on",

@@ -187,6 +187,10 @@ class Store:
         stored_ids = {row[0] for row in rows}
         return next((item for item in transaction_ids if item not in stored_ids), None)
 
+    async def is_from_release_0_4_0(self) -> bool:
+        """Whether a worker of that release has written to the store."""
+        return bool(await self.database.fetch_rows("find_release_0_4_0_row"))
+
     async def stop_queue(self, missing_transaction_id: str) -> None:
         await self.database.commit_statements(
             [Statement("revoke_lease"), Statement("stop_queue", [missing_transaction_id])]

@@ -7,7 +7,7 @@ with finalized ones, so they can lack a recorded execution, and can execute a tr
 from ..client import Client
 from ..connection import Connection
 from ..errors import RpcError
-from ..models import GenesisInfo, Response
+from ..models import Fee, GenesisInfo, Response
 from ..proofs import verify_last_confirmed
 from ..validator_sets import require_proof
 from ..wallet import Wallet
@@ -38,16 +38,38 @@ async def _prove_confirmed_height(archive: Client, connection: Connection, last_
     return height
 
 
+async def _check_pruning(archive: Client, error: RpcError, confirmed_height: int) -> None:
+    """Raises unless `error` means that the archive lacks old blocks, and it has the unconfirmed ones."""
+    if error.name != "history_unavailable" or not error.is_permanent:
+        raise error
+    await archive.get_block(confirmed_height + 1)
+
+
 async def _is_executed(archive: Client, binding: Binding, confirmed_height: int) -> bool:
     """Looks up a transaction whose encoding is not stored. Without its nonce, an absence has no proof."""
     try:
         return (await archive.get_transaction(binding.transaction_id)).value is not None
     except RpcError as error:
-        if error.name != "history_unavailable" or not error.is_permanent:
-            raise
-    # The archive lacks old blocks, which is irrelevant if it has the unconfirmed ones.
-    await archive.get_block(confirmed_height + 1)
+        await _check_pruning(archive, error, confirmed_height)
     return False
+
+
+async def _list_unconfirmed_ids(
+    archive: Client, wallet: int, final_nonce: int, confirmed_height: int
+) -> list[str]:
+    """Returns the wallet's transactions above `confirmed_height` that had any effect besides their fee."""
+    ids = []
+    for nonce in reversed(range(final_nonce)):
+        try:
+            proven = await archive.get_verified_nonce_receipt(wallet, nonce)
+        except RpcError as error:
+            await _check_pruning(archive, error, confirmed_height)
+            break
+        if proven.context.height <= confirmed_height:
+            break
+        if not all(isinstance(event, Fee) for event in proven.value.events):
+            ids.append(proven.value.id)
+    return ids
 
 
 async def move_store(wallet: Wallet, store: Store, stored: str) -> None:
@@ -69,4 +91,10 @@ async def move_store(wallet: Wallet, store: Store, stored: str) -> None:
         ]
     # The successor assigns the nonces of the lost blocks again.
     final_nonce = (await archive._read_signing_wallet(wallet.id)).nonce if tip.height else 0
+    if confirmed_height < tip.height and await store.is_from_release_0_4_0():
+        # That release deleted a superseded transaction, so an unknown one may have made any payment.
+        executed_ids = await _list_unconfirmed_ids(archive, wallet.id, final_nonce, confirmed_height)
+        if missing_id := await store.find_missing_id(executed_ids):
+            await store.open_checkpoint(final_nonce)
+            await store.stop_queue(missing_id)
     await store.change_chain(stored, confirmed_height, final_nonce, kept)

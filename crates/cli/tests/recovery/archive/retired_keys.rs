@@ -17,9 +17,17 @@ use super::*;
 use crate::replacement::{schedule_change, wait_for_set};
 
 fn start_network() -> PaymentCluster {
+    start_validators(1)
+}
+
+fn start_validators(validator_count: usize) -> PaymentCluster {
     let parameters = ChainParameters { epoch_length_windows: Some(16), ..Default::default() };
-    let network =
-        TestNetwork { seed: "leak".into(), parameters, tuning: build_tuning(), ..TestNetwork::new_local(1) };
+    let network = TestNetwork {
+        seed: "leak".into(),
+        parameters,
+        tuning: build_tuning(),
+        ..TestNetwork::new_local(validator_count)
+    };
     PaymentCluster::resume(LocalCluster::create(PROGRAM, network).unwrap(), Vec::new())
 }
 
@@ -169,4 +177,31 @@ fn retired_keys_forge_no_set_below_the_trusted_set() {
     let sets = select_sets(&histories).unwrap();
     sets.verify_confirmation(&confirmation)
         .expect("the selected sets reject a confirmation of the genuine set 1");
+}
+
+#[test]
+fn a_majority_of_listed_validators_does_not_replace_the_trusted_set() {
+    let (mut forged, mut genuine) = (start_validators(3), start_validators(3));
+    forged.confirm_payments(0);
+    schedule_change(&genuine.cluster, "change", "--stake 2=7000", &[0, 1, 2]);
+    wait_for_set(&mut genuine.cluster, 1);
+    let proof = read_set_proofs(&genuine.get_data_path(0)).unwrap().remove(0);
+    genuine.cluster.kill_all().unwrap();
+
+    // The two forged validators have 2/3 of the genesis set's stake, and 2/9 of the trusted set's.
+    let mut archive = Archive::new();
+    std::fs::create_dir(archive.get_path("data")).unwrap();
+    write_set_proofs(&archive.get_path("data"), std::slice::from_ref(&proof)).unwrap();
+    archive.extra_settings = format!("trusted_set = '{}'\n", proof.set.compute_hash());
+    let mut addresses = forged.cluster.list_rpc_addresses();
+    addresses[2] = genuine.cluster.get_rpc_address(2);
+    archive.start_with_validators(&genuine.cluster, &addresses, &[]);
+    let log_path = archive.get_path("log");
+    let status = archive.wait_until_status(&genuine, |status| {
+        status.confirmed_height > 0
+            || std::fs::read_to_string(&log_path)
+                .unwrap()
+                .contains("at most 1/3 of the stake of set 1 reports")
+    });
+    assert_eq!(status.confirmed_height, 0, "the archive serves blocks of validators that lack trusted_set");
 }

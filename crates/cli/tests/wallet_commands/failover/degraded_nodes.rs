@@ -26,6 +26,27 @@ fn unproven_slot_sets_no_deadline() {
 }
 
 #[test]
+fn old_slot_sets_no_deadline() {
+    let mut shell = Shell::start(1);
+    let proxies: [_; 1] = start_proxies(&shell);
+    proxies[0].set_faults(Faults {
+        response_alteration: Some(("getSlot", |response| {
+            response["result"]["value"] = json!(1);
+            response["result"]["context"]["slot"] = json!(1);
+        })),
+        ..Faults::default()
+    });
+    let slot_duration_ms = shell.cluster.get_directory().read_genesis().unwrap().slot_duration_ms;
+    let min_slot = 6_000 / slot_duration_ms;
+    shell.cluster.wait_until_status(0, |status| status.finalized_slot.0 >= min_slot).unwrap();
+    run_test(async {
+        let wallet = open_wallet(&shell, &proxies, TEST_TIMEOUT).await;
+        let slot = wallet.get_client().estimate_slot_after(Duration::ZERO).await.unwrap();
+        assert!(slot.0 >= min_slot, "the estimate is {slot}");
+    });
+}
+
+#[test]
 fn most_useful_error_is_reported_in_any_order_of_failing_nodes() {
     fn replace_result(response: &mut Value, code: ErrorCode, name: &str) {
         let mut error = RpcError::new(code, name);
