@@ -149,3 +149,4 @@ Each entry records one decision: the problem, the options with their measurement
 - [Simulating the shipped storage](storage-simulation.md)
 - [The benchmark's history checker](history-checker.md)
 - [The promise checker](promise-checker.md)
+- [A validator that lies in every field](altered-replies.md)
