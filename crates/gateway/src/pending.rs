@@ -7,7 +7,7 @@ use std::ops::{Add, Sub};
 use std::time::Instant;
 
 use bytes::Bytes;
-use mesa_node::admission::{OVERLOADED, SenderState};
+use mesa_node::admission::{OVERLOADED, SenderState, has_discard_capacity};
 use mesa_rpc::{Admission, PendingStatus, Refusal};
 use mesa_types::{AccountId, Envelope, SequenceId, Slot, Transaction, TransactionId};
 
@@ -191,7 +191,9 @@ impl PendingTable {
             count if count <= self.capacity / SMALL_SENDER_DIVISOR => 0,
             count => count.max(self.capacity / 8),
         };
-        if self.entries.by_tag.len() + reserved_count >= self.capacity
+        let occupancy = self.count_transactions();
+        if occupancy + reserved_count >= self.capacity
+            || !has_discard_capacity(&bytes, nonce == next_nonce, occupancy, self.capacity)
             || self.entries.by_tag.contains_key(&tag)
         {
             return Err(Refusal::Unavailable(OVERLOADED));
@@ -309,7 +311,10 @@ impl PendingTable {
 
 #[cfg(test)]
 mod tests {
-    use mesa_types::{Instruction, ShortList, TransactionBody, WalletId};
+    use mesa_types::{
+        ChainId, Instruction, MarketId, PublicKey, ShortList, Signature, TransactionBody, WalletId,
+        transaction::Authorization,
+    };
 
     use super::*;
 
@@ -493,6 +498,31 @@ mod tests {
             let result = table.insert_transaction(build_admission(100, nonce), Bytes::new(), SENDER, Slot(1));
             assert_eq!(result, Ok(true), "nonce {nonce}");
         }
+    }
+
+    #[test]
+    fn orders_with_a_discard_cost_leave_capacity_to_payments() {
+        let mut table = PendingTable::new(8_192);
+        let cancellation = Instruction::ReplaceQuotes { market: MarketId(0), quotes: ShortList::default() };
+        let batch = Instruction::build_atomic_batch([cancellation]).unwrap();
+        for (wallets, nonce_count, expected_count) in [(0..1_100, 4, 4_096 + 76), (2_000..9_000, 1, 6_144)] {
+            for (wallet, nonce) in
+                wallets.flat_map(|wallet| (0..nonce_count).map(move |nonce| (wallet, nonce)))
+            {
+                let admission = build_admission(wallet, nonce);
+                let body = TransactionBody::new(admission.envelope, ShortList::default(), batch.clone());
+                let (_, bytes) = body.encode_signed(&ChainId([0; 32]), |_, _| Authorization {
+                    public_key: PublicKey::ZERO,
+                    signature: Signature([0; 64]),
+                });
+                table.insert_transaction(admission, bytes.into(), SENDER, Slot(1)).ok();
+            }
+            assert_eq!(table.count_transactions(), expected_count);
+        }
+        assert_eq!(
+            table.insert_transaction(build_admission(9_000, 0), Bytes::new(), SENDER, Slot(1)),
+            Ok(true)
+        );
     }
 
     #[test]

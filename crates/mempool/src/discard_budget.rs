@@ -47,3 +47,10 @@ pub(crate) fn may_exceed_budget(entry: &[u8], block: &Block, cost_target: u64) -
 pub(crate) fn get_lane_discard_limit(cost_target: u64) -> u64 {
     2 * cost_target
 }
+
+/// Whether a pool that has `occupancy` of `capacity` may admit `entry`. Blocks take few entries with a discard cost, so
+/// those leave half of the capacity free, or a quarter if `is_first`, which means that no earlier nonce is pending.
+pub fn has_discard_capacity(entry: &[u8], is_first: bool, occupancy: usize, capacity: usize) -> bool {
+    let free_count = capacity / if is_first { 4 } else { 2 };
+    occupancy + free_count < capacity || Transaction::peek_discard_cost(entry) == 0
+}

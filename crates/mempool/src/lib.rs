@@ -27,6 +27,7 @@ mod prediction;
 mod unpaid_work_tests;
 mod wallet_table;
 
+pub use discard_budget::has_discard_capacity;
 pub use exchange::wire::{Layout, is_lane_frame};
 pub use interface::{Action, Destination, LaneCounters, MempoolConfig, PackedBlock};
 pub use mempool::Mempool;

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use mesa_crypto::{Committee, SignatureCheck};
-pub use mesa_mempool::SenderState;
 use mesa_mempool::{Outbox, OutboxError, PendingTransaction};
+pub use mesa_mempool::{SenderState, has_discard_capacity};
 use mesa_rpc::{Admission, Refusal, Unavailable};
 use mesa_storage::{ChainStore, ReadLevel, StateView};
 use mesa_types::block::LATEST_RULES_VERSION;

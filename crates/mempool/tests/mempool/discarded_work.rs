@@ -150,3 +150,17 @@ fn a_long_round_refuses_only_a_backlog_of_entries_with_a_discard_cost() {
     network.run_slots(80);
     assert_eq!((network.get_nonce(1), count_admitted(&network, 3)), (9, 100));
 }
+
+#[test]
+fn entries_with_a_discard_cost_leave_capacity_to_payments() {
+    let (mut outbox, order) = (mesa_mempool::Outbox::new(4_096), build_order(TimeInForce::Fok));
+    let mut submit_orders = |wallets: std::ops::Range<u32>, nonce_count| {
+        for (wallet, nonce) in wallets.flat_map(|wallet| (0..nonce_count).map(move |nonce| (wallet, nonce))) {
+            outbox.insert(build_entry(wallet, nonce, &order), build_sender(0)).ok();
+        }
+        outbox.get_occupancy()
+    };
+    assert_eq!(submit_orders(0..1_100, 2), 2_048 + 76);
+    assert_eq!(submit_orders(2_000..6_000, 1), 3_072);
+    assert_eq!(outbox.insert(build_transaction(9_000, 0), build_sender(0)), Ok(()));
+}
