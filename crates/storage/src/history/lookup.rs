@@ -38,6 +38,13 @@ impl ChainStore {
     }
 
     fn find_unique(&self, queries: &[Query<'_>]) -> Vec<Result<Option<TransactionRecord>>> {
+        self.shared.retry_after_pruning(
+            || self.search_sources(queries),
+            |outcomes| outcomes.iter().any(Result::is_err),
+        )
+    }
+
+    fn search_sources(&self, queries: &[Query<'_>]) -> Vec<Result<Option<TransactionRecord>>> {
         let mut pending: Vec<_> = queries.iter().map(Query::compute_key).zip(0..).collect();
         pending.sort_unstable();
         let chain = self.shared.load_chain();

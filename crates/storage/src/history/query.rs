@@ -20,6 +20,8 @@ use crate::{
 
 /// The longest chain of results in a [`ConfirmationProof`].
 const MAX_PROOF_RESULTS: u64 = 65_536;
+/// A read is repeated at most this often because of prunings.
+const MAX_PRUNING_RETRIES: usize = 8;
 /// A page ends once this many bytes of receipts were read for it, which is at least 50,000 events.
 const PAGE_RECEIPT_BYTE_TARGET: usize = 2 << 20;
 /// A page ends once this many records were read whose key only collides with the query's.
@@ -342,7 +344,7 @@ impl ChainStore {
         height: u64,
         read_recent: impl FnOnce(&ChainEntry) -> Result<T>,
         read_stored: impl FnOnce(&Volume, &super::Row) -> Result<T>,
-        read_sealed: impl FnOnce(&mut BlockReader<'_>, BlockHead) -> Result<T>,
+        read_sealed: impl Fn(&mut BlockReader<'_>, BlockHead) -> Result<T>,
     ) -> Result<Option<T>> {
         let chain = self.shared.load_chain();
         if (1..=chain.anchor.height).contains(&height) {
@@ -408,6 +410,10 @@ impl ChainStore {
     }
 
     fn read_page(&self, query: Query<'_>, request: &PageRequest) -> Result<Page> {
+        self.shared.retry_after_pruning(|| self.scan_page(query, request), Result::is_err)
+    }
+
+    fn scan_page(&self, query: Query<'_>, request: &PageRequest) -> Result<Page> {
         let chain = self.shared.load_chain();
         let position = chain.get_position(request.level);
         let mut bounds = ReceiptLocation { height: *request.heights.start(), index: 0 }..ReceiptLocation {
@@ -464,6 +470,22 @@ pub(super) fn describe_gap(heights: &Range<u64>) -> StorageError {
 }
 
 impl Shared {
+    /// Repeats a `read` that `has_failed` while local blocks were pruned, because the history store may serve those now.
+    pub(super) fn retry_after_pruning<T>(&self, read: impl Fn() -> T, has_failed: impl Fn(&T) -> bool) -> T {
+        if !self.history_store.as_ref().is_some_and(|store| store.get_config().serves_reads) {
+            return read();
+        }
+        let get_first_height =
+            || self.history.volumes.read().first().map(|volume| volume.get_heights().start);
+        for _ in 0..MAX_PRUNING_RETRIES {
+            let (first_height, outcome) = (get_first_height(), read());
+            if !has_failed(&outcome) || get_first_height() == first_height {
+                return outcome;
+            }
+        }
+        read()
+    }
+
     /// Calls `read` with the volume and the row of the finalized `height`, unless that block is unlinked.
     pub(super) fn read_linked_row<T>(
         &self,
@@ -481,15 +503,18 @@ impl Shared {
         &self,
         height: u64,
         read_stored: impl FnOnce(&Volume, &super::Row) -> Result<T>,
-        read_sealed: impl FnOnce(&mut BlockReader<'_>, BlockHead) -> Result<T>,
+        read_sealed: impl Fn(&mut BlockReader<'_>, BlockHead) -> Result<T>,
     ) -> Result<T> {
         let result = self.read_linked_row(height, read_stored);
-        if matches!(result, Err(StorageError::HistoryUnavailable { .. }))
-            && let Some(view) = self.get_sealed_view().filter(|view| height < view.end_height)
-        {
-            return view.read_height(height, read_sealed);
+        if !matches!(result, Err(StorageError::HistoryUnavailable { .. })) {
+            return result;
         }
-        result
+        // A pruning can delete the block through which an earlier view was linked.
+        let read_store = || {
+            let view = self.get_sealed_view().filter(|view| height < view.end_height)?;
+            Some(view.read_height(height, &read_sealed))
+        };
+        self.retry_after_pruning(read_store, |outcome| matches!(outcome, Some(Err(_)))).unwrap_or(result)
     }
 
     /// Partitions the heights from 1 to the confirmed one, ascending.
@@ -528,6 +553,10 @@ impl Shared {
     }
 
     pub fn read_timestamps(&self, heights: Range<u64>) -> Result<Vec<u64>> {
+        self.retry_after_pruning(|| self.collect_timestamps(&heights), Result::is_err)
+    }
+
+    fn collect_timestamps(&self, heights: &Range<u64>) -> Result<Vec<u64>> {
         let (chain, mut timestamps) = (self.load_chain(), Vec::new());
         for (source_heights, source) in self.list_sources(&chain) {
             let overlap = heights.start.max(source_heights.start)..heights.end.min(source_heights.end);

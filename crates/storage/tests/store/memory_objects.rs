@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Barrier};
 
 use bytes::Bytes;
 use mesa_storage::{HistoryStoreConfig, ObjectStore};
@@ -25,6 +25,8 @@ pub struct ObjectState {
     pub request_count: u64,
     /// The objects whose reads fail as those of a damaged sector do.
     pub unreadable_names: BTreeSet<String>,
+    /// The next read first waits for it twice.
+    pub read_barrier: Option<Arc<Barrier>>,
     random: StdRng,
 }
 
@@ -39,6 +41,7 @@ impl MemoryObjects {
                 read_count: 0,
                 request_count: 0,
                 unreadable_names: BTreeSet::new(),
+                read_barrier: None,
                 random,
             }
             .into(),
@@ -88,6 +91,8 @@ impl MemoryObjects {
 
 impl ObjectStore for MemoryObjects {
     fn read_object(&self, name: &str, range: Option<Range<u64>>) -> io::Result<Bytes> {
+        let barrier = self.0.lock().read_barrier.take();
+        barrier.iter().for_each(|barrier| _ = [barrier.wait(), barrier.wait()]);
         self.run_request(|state| {
             state.read_count += 1;
             if state.unreadable_names.contains(name) {

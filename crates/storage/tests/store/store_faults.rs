@@ -1,6 +1,6 @@
 //! Nodes whose history store hangs, has unreadable objects, or ends with another fork.
 
-use std::sync::Arc;
+use std::sync::{Arc, Barrier};
 use std::time::Duration;
 
 use mesa_storage::*;
@@ -110,4 +110,35 @@ fn an_ended_chain_serves_the_stored_blocks_below_its_fork() {
     assert!(
         start_reader(&other_chain, 50, config).finalize_to(&other_chain, 60).stepped.run_sealing().is_err()
     );
+}
+
+#[test]
+fn a_page_that_overlaps_a_pruning_is_read_from_the_store() {
+    let (model, objects) = (ChainModel::new(310, 6), MemoryObjects::new(0));
+    let config = StoreConfig {
+        history_store: Some(HistoryStoreConfig { cache_bytes: 0, ..objects.build_config(5) }),
+        history_retention_blocks: Some(20),
+        snapshot_interval_blocks: 6,
+        ..build_config()
+    };
+    let node = SteppedNode::start(&model, 0, config);
+    node.finalize_to(&model, 60).prune_history();
+    // The volumes grow while the store lags, so the next pruning trims one.
+    node.finalize_to(&model, 300).stepped.run_sealing().unwrap();
+    let (store, barrier) = (&node.stepped.store, Arc::new(Barrier::new(2)));
+    let (level, heights) = (ReadLevel::Finalized, 1..=300);
+    let request = PageRequest { level, heights, cursor: None, is_descending: false, limit: 1_000 };
+    let read_records = || store.list_by_account(mesa_types::AccountId(5), &request).map(|page| page.records);
+    let expected = read_records().unwrap();
+    assert_eq!([1, 60].map(|height| store.has_local_block(height)), [false, true]);
+    objects.0.lock().read_barrier = Some(barrier.clone());
+    let actual = std::thread::scope(|scope| {
+        let reader = scope.spawn(read_records);
+        barrier.wait();
+        let result = store.prune_history();
+        barrier.wait();
+        result.and(reader.join().unwrap())
+    });
+    assert!(!store.has_local_block(60));
+    assert!(actual.unwrap() == expected);
 }
