@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use mesa_api::limits::MAX_PAGE_ITEMS;
 use mesa_api::methods::GetRawBlocks;
 use mesa_api::{RawBlock, ReadOptions, Response};
@@ -12,7 +12,8 @@ use mesa_client::Connection;
 use mesa_crypto::SetHistory;
 use mesa_storage::{BlockSummary, ChainPosition, ChainStore, ReadLevel, StoredBlock};
 use mesa_sync::{
-    BatchBlock, ChainConflict, ChainVerifier, ReceiptCheck, ResultSource, TrustedResult, verify_linked_blocks,
+    BatchBlock, ChainConflict, ChainVerifier, ConfirmationGap, MAX_CONFIRMATION_GAP, ReceiptCheck,
+    ResultSource, TrustedResult, verify_linked_blocks,
 };
 use mesa_types::{BlockHeader, BlockResult, Slot, ValidatorSet};
 
@@ -32,6 +33,8 @@ const PROGRESS_INTERVAL_HEIGHTS: u64 = 1 << 17;
 /// The limits on consecutive blocks without a confirmation.
 const MAX_UNCONFIRMED_BYTES: usize = 512 << 20;
 const MAX_UNCONFIRMED_BLOCKS: usize = 100_000;
+/// Blocks that exceed the confirmation gap are stored once no source has supplied a confirmation for this long.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Sources {
     pub sets: Arc<StoredSets>,
@@ -49,6 +52,9 @@ pub(crate) struct Sources {
     /// Whether the current source had no further blocks when it last answered.
     pub is_at_tip: bool,
     last_warning_time: Option<Instant>,
+    confirmation_gap: ConfirmationGap,
+    /// When a source first exceeded `confirmation_gap`, unless one has supplied a confirmation since.
+    gap_start_time: Option<Instant>,
 }
 
 impl Sources {
@@ -73,6 +79,8 @@ impl Sources {
             turn_start_time: Instant::now(),
             is_at_tip: false,
             last_warning_time: None,
+            confirmation_gap: ConfirmationGap::default(),
+            gap_start_time: None,
         }
     }
 
@@ -83,7 +91,7 @@ impl Sources {
         first_height: u64,
         verifier: &mut ChainVerifier,
     ) -> Option<Vec<StoredBlock>> {
-        self.try_each_source(first_height, async |sources| {
+        self.try_each_source(first_height, Vec::as_slice, async |sources| {
             let trusted_height = verifier
                 .find_next_height(first_height)
                 .context("no later result is stored or in trusted_results")?;
@@ -103,26 +111,31 @@ impl Sources {
         verifier: &mut ChainVerifier,
     ) -> Option<Result<Vec<StoredBlock>, ChainConflict>> {
         let first_height = tip.height + 1;
-        self.try_each_source(first_height, async |sources| {
-            let trusted_height = verifier.find_next_height(first_height);
-            let page = sources.fetch_page(first_height, trusted_height.filter(|_| !is_tip_recent)).await?;
-            let comparison =
-                ChainConflict::compare_ids(tip.height, Some(tip.block_id), page[0].header.parent_id);
-            if is_tip_recent && comparison.is_ok() {
-                check_slots(tip, page.iter().map(|block| &block.header))?;
-                return sources.verify_page(first_height, &page).await.map(Ok);
-            }
-            let page = match trusted_height {
-                Some(_) => sources.link_page(first_height, &page, verifier).await?,
-                None => sources.link_to_validators(tip, &page, verifier).await?,
-            };
-            match comparison {
-                Ok(()) => sources.verify_page(first_height, page).await.map(Ok),
-                Err(conflict) => {
-                    sources.verify_with_source_sets(first_height, page).await.map(|()| Err(conflict))
+        self.try_each_source(
+            first_height,
+            |result: &Result<Vec<_>, _>| result.as_deref().unwrap_or_default(),
+            async |sources| {
+                let trusted_height = verifier.find_next_height(first_height);
+                let page =
+                    sources.fetch_page(first_height, trusted_height.filter(|_| !is_tip_recent)).await?;
+                let comparison =
+                    ChainConflict::compare_ids(tip.height, Some(tip.block_id), page[0].header.parent_id);
+                if is_tip_recent && comparison.is_ok() {
+                    check_slots(tip, page.iter().map(|block| &block.header))?;
+                    return sources.verify_page(first_height, &page).await.map(Ok);
                 }
-            }
-        })
+                let page = match trusted_height {
+                    Some(_) => sources.link_page(first_height, &page, verifier).await?,
+                    None => sources.link_to_validators(tip, &page, verifier).await?,
+                };
+                match comparison {
+                    Ok(()) => sources.verify_page(first_height, page).await.map(Ok),
+                    Err(conflict) => {
+                        sources.verify_with_source_sets(first_height, page).await.map(|()| Err(conflict))
+                    }
+                }
+            },
+        )
         .await
     }
 
@@ -139,13 +152,14 @@ impl Sources {
             .then(|| governance.set.clone())
     }
 
-    /// Calls `fetch` with each source as the current one, until it succeeds.
+    /// Calls `fetch` with each source as the current one, until it succeeds with blocks that have their confirmations.
     async fn try_each_source<T>(
         &mut self,
         first_height: u64,
+        get_blocks: fn(&T) -> &[StoredBlock],
         mut fetch: impl AsyncFnMut(&mut Self) -> anyhow::Result<T>,
     ) -> Option<T> {
-        let mut failures = Vec::new();
+        let (mut failures, mut fallback) = (Vec::new(), None);
         for _ in 0..self.endpoints.len() {
             if self.turn_start_time.elapsed() > MAX_TURN_DURATION {
                 self.select_next_source();
@@ -154,15 +168,32 @@ impl Sources {
                 let next_index = (self.index + 1) % self.endpoints.len();
                 self.endpoints[next_index].start_connection_task();
             }
-            match fetch(self).await {
-                Ok(value) => return Some(value),
-                Err(error) => failures.push(format!(
-                    "{}: {error:#}",
-                    mesa_client::redact_address(&self.endpoints[self.index].address)
-                )),
-            }
+            let error = match fetch(self).await {
+                Ok(value) if self.confirmation_gap.is_exceeded_by(get_blocks(&value)) => {
+                    // A longer page may span confirmations that the source of the shorter one has.
+                    fallback =
+                        fallback.into_iter().chain([value]).min_by_key(|value| get_blocks(value).len());
+                    anyhow!("over {MAX_CONFIRMATION_GAP} consecutive blocks have no confirmation")
+                }
+                Ok(value) => {
+                    let blocks = get_blocks(&value);
+                    self.confirmation_gap.record_blocks(blocks);
+                    self.gap_start_time.take_if(|_| blocks.iter().any(|block| block.confirmation.is_some()));
+                    return Some(value);
+                }
+                Err(error) => error,
+            };
+            let address = mesa_client::redact_address(&self.endpoints[self.index].address);
+            failures.push(format!("{address}: {error:#}"));
             tracing::debug!(first_height, failure = failures.last(), "a source failed");
             self.select_next_source();
+        }
+        if let Some(value) = fallback
+            && self.gap_start_time.get_or_insert_with(Instant::now).elapsed() > CONFIRMATION_TIMEOUT
+        {
+            tracing::warn!(first_height, ?failures, "storing blocks whose confirmations no source supplies");
+            (self.confirmation_gap, self.is_at_tip) = (ConfirmationGap::default(), false);
+            return Some(value);
         }
         if self.last_warning_time.is_none_or(|time| time.elapsed() > WARNING_INTERVAL) {
             tracing::warn!(first_height, ?failures, "no source supplies these blocks");

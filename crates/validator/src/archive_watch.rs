@@ -8,7 +8,7 @@ use mesa_api::methods::{GetRawBlocks, GetStatus};
 use mesa_api::{RawBlock, ReadOptions};
 use mesa_client::Connection;
 use mesa_storage::{ChainStore, DataDirectory, ReadBack, ReadLevel};
-use mesa_sync::LocalChain;
+use mesa_sync::{LocalChain, MAX_CONFIRMATION_GAP};
 use mesa_types::{Block, ChainId, ReceiptList, Slot};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -18,6 +18,11 @@ use crate::Tuning;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// An archive must have a confirmation within this many heights above a block, if the validator has one. An archive whose
+/// sources include a correct one has gaps of at most about twice [`MAX_CONFIRMATION_GAP`].
+const MAX_CONFIRMATION_DISTANCE: u64 = 4 * MAX_CONFIRMATION_GAP as u64;
+/// The blocks per request in the search for a confirmation. A history has one per this many heights.
+const CONFIRMATION_PAGE_BLOCKS: u32 = 128;
 
 /// What an archive is known to store of this chain.
 #[derive(Clone, Default)]
@@ -174,6 +179,10 @@ impl<'a> ArchiveReader<'a> {
             let blocks = timeout(REQUEST_TIMEOUT, fetch_blocks(&connection, method)).await??;
             let (chain_id, store) = (self.chain_id, self.store.clone());
             let served_heights = heights.start..heights.end.min(heights.start + blocks.len() as u64);
+            let last_height = served_heights.end - 1;
+            if blocks[(last_height - heights.start) as usize].confirmation.is_none() {
+                check_later_confirmation(&connection, self.store, last_height).await?;
+            }
             let verify_blocks = move || {
                 heights.zip(blocks).try_for_each(|(height, block)| {
                     verify_block(&chain_id, &store, height, block)
@@ -200,6 +209,32 @@ pub(crate) async fn fetch_blocks(
     let blocks = connection.read(&method, ReadOptions::CONFIRMED.with_min_slot(Slot::GENESIS)).await?.value;
     ensure!(!blocks.is_empty(), "it served no block at height {}", method.first_height);
     Ok(blocks)
+}
+
+/// Fails if the archive has no confirmation within [`MAX_CONFIRMATION_DISTANCE`] above `height`, although `store` has one.
+async fn check_later_confirmation(
+    connection: &Connection,
+    store: &Arc<ChainStore>,
+    height: u64,
+) -> anyhow::Result<()> {
+    let mut first_height = height + 1;
+    while first_height <= height + MAX_CONFIRMATION_DISTANCE {
+        let method =
+            GetRawBlocks { first_height, limit: Some(CONFIRMATION_PAGE_BLOCKS), omit_receipts: true };
+        let blocks = timeout(REQUEST_TIMEOUT, fetch_blocks(connection, method)).await??;
+        if blocks.iter().any(|block| block.confirmation.is_some()) {
+            return Ok(());
+        }
+        first_height += blocks.len() as u64;
+    }
+    // Just before a gap of the chain itself, two correct histories can keep different confirmations.
+    let (store, inner_height) = (store.clone(), height + MAX_CONFIRMATION_GAP as u64);
+    let proof = tokio::task::spawn_blocking(move || store.read_confirmation_proof(inner_height)).await?;
+    ensure!(
+        proof.ok().flatten().is_none_or(|proof| proof.results.len() > MAX_CONFIRMATION_GAP),
+        "from height {height}, {MAX_CONFIRMATION_DISTANCE} of its blocks have no confirmation; replace this archive"
+    );
+    Ok(())
 }
 
 /// Checks that `raw` is whole, and has the stored result unless the local copy is unreadable.

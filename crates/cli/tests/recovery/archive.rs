@@ -7,6 +7,7 @@ pub mod forged_reports;
 mod history_loss;
 mod restored_answers;
 mod retired_keys;
+mod stripped_confirmations;
 mod validator_outage;
 mod wrong_receipts;
 
