@@ -7,4 +7,6 @@ It found no wrong payment. It found [the lies that made commands fail](bugs/firs
 
 It does not cover lies in two fields, altered errors or notifications, the queue or TypeScript. A number changes only by 1. The Rust library is covered only through the commands. On a private node, Python has a participant's key, because it otherwise trusts the node.
 
-With a dev build, on 32 shared cores at a load average of about 170, it took 273 s. It is a concurrent step of CI, so it does not lengthen `python/check`.
+Under load, the commands first avoided the slow faulty validator, and under a third of the faults reached them. The correct nodes now sit behind relays in the same process, which open after its first reply.
+
+With a dev build, on 32 shared cores at a load average of about 170, it took 273 s without those relays. It is a concurrent step of CI, so it does not lengthen `python/check`.

@@ -12,6 +12,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequen
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, NamedTuple
+from urllib.parse import urlsplit
 
 import pytest
 from blake3 import blake3
@@ -239,6 +240,28 @@ async def run_faulty_validator(
         yield f"127.0.0.1:{next(iter(server.sockets)).getsockname()[1]}"
 
 
+@contextlib.asynccontextmanager
+async def run_relay(upstream: str, is_open: asyncio.Event) -> AsyncIterator[str]:
+    """Yields an address of `upstream` that waits for `is_open`, and then lags as the faulty validator does.
+
+    Otherwise the clients would avoid that validator whenever this process is slow.
+    """
+
+    async def copy_bytes(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            while chunk := await reader.read(1 << 16):
+                writer.write(chunk)
+
+    async def relay_bytes(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        await is_open.wait()
+        server_reader, server_writer = await asyncio.open_connection(url.hostname, url.port)
+        await asyncio.gather(copy_bytes(reader, server_writer), copy_bytes(server_reader, writer))
+
+    url = urlsplit(upstream)
+    with contextlib.closing(await asyncio.start_server(relay_bytes, "127.0.0.1", 0)) as server:
+        yield f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
+
+
 @pytest.fixture(scope="module", params=["public", "private"])
 def validators(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     directory, tuning = tmp_path_factory.mktemp("cluster") / "mesa-data", [f"rpc.access={request.param}"]
@@ -257,11 +280,15 @@ async def test_operation_pays_once_after_each_fault(
     semaphore = asyncio.Semaphore(CONCURRENT_CASES)
 
     async def run_case(case: Case, alter_message: Callable[[str, Any], object]) -> None:
-        async with (
-            run_faulty_validator(validators, key, alter_message) as address,
-            asyncio.timeout(TEST_TIMEOUT_SECONDS),
-        ):
-            case.addresses = [address, *validators.addresses[1:]]
+        def handle_message(method: str, message: Any) -> None:
+            has_answered.set()
+            alter_message(method, message)
+
+        has_answered = asyncio.Event()
+        async with contextlib.AsyncExitStack() as stack, asyncio.timeout(TEST_TIMEOUT_SECONDS):
+            nodes = [run_faulty_validator(validators, key, handle_message)]
+            nodes += [run_relay(address, has_answered) for address in validators.addresses[1:]]
+            case.addresses = [await stack.enter_async_context(node) for node in nodes]
             await operation(case)
 
     def record_reply(method: str, message: Any) -> None:
