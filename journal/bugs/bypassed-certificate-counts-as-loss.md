@@ -8,3 +8,5 @@
 - **Rejected.** Keeping the certified block instead would drop blocks that may be confirmed, for one that was not.
 - **Cost.** None.
 - **Test.** `a_certified_block_that_a_switch_proof_excludes_is_no_loss`.
+
+**Second reading.** Another model checked the argument. A later block can still build on the bypassed one and be confirmed, but the certificate is no evidence of that, and the check of unconfirmed last blocks covers it.
