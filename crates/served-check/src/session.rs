@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use mesa_api::methods::GetRawBlocks;
 use mesa_api::{Method, ServedResponse, ServerMessage};
 use mesa_auditor::{Genesis, GenesisError};
 use serde::Serialize;
@@ -25,8 +26,7 @@ use crate::window::Window;
 
 /// The longest wait for one message, or for the block that it names.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
-/// A remote server must serve the block of an answer within this time. It exceeds the lag of a node that is not stale,
-/// because the blocks may come from another node behind the same address.
+/// A remote server must serve the block of an answer within this time.
 const MAX_BLOCK_DELAY: Duration = Duration::from_secs(5);
 /// While it waits for a message, the session takes the confirmed blocks this often.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -158,11 +158,14 @@ impl Session {
             if let Some((request_time, served_height)) =
                 self.feed.get_last_page().filter(|page| page.1 < height)
             {
-                ensure_correct!(
-                    request_time < start_time + MAX_BLOCK_DELAY,
-                    "context.height is {height}, expected at most {served_height}, where the server's blocks ended \
-                     {MAX_BLOCK_DELAY:?} later"
-                );
+                if request_time >= start_time + MAX_BLOCK_DELAY {
+                    ensure_correct!(
+                        self.serves_block(height)?,
+                        "context.height is {height}, expected at most {served_height}, where the server's blocks \
+                         ended {MAX_BLOCK_DELAY:?} later"
+                    );
+                    return Err(self.count_unanswered());
+                }
                 deadline = deadline.max(request_time + ANSWER_TIMEOUT);
             }
             // A local server has no block that the feed was not given, unless the feed had to drop it.
@@ -174,6 +177,16 @@ impl Session {
             self.ingest_blocks(POLL_INTERVAL);
         }
         Ok(())
+    }
+
+    /// Whether the node of this connection has the block at `height`. The feed's pages may come from another node behind
+    /// the same address. Afterwards, a mismatch still names the preceding request.
+    fn serves_block(&mut self, height: u64) -> CheckResult<bool> {
+        let checked_exchange = (self.last_request.take(), self.last_answer.clone());
+        let params = json!({"firstHeight": height, "limit": 1, "omitReceipts": true});
+        let answer = self.read_optional::<GetRawBlocks>(View::CONFIRMED, params)?;
+        (self.last_request, self.last_answer) = checked_exchange;
+        Ok(answer.is_some_and(|answer| answer.value.get(0).is_some()))
     }
 
     /// Reserves `count` numbers for requests, subscriptions or streamed transactions, and returns the first.

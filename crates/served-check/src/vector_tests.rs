@@ -1,6 +1,7 @@
 //! Deterministic tests on the blocks of `docs/execution-vectors-5.json`.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use mesa_auditor::records::Hold;
 use mesa_auditor::transaction::Instruction;
@@ -14,6 +15,7 @@ use crate::feed::{Feed, Source};
 use crate::messages::MessageChecker;
 use crate::parts::list_indexed_references;
 use crate::reference::Reference;
+use crate::session::{Connection, Session};
 use crate::targets::Targets;
 use crate::verdict::Failure;
 use crate::window::Window;
@@ -161,4 +163,30 @@ fn a_hold_table_that_changes_between_its_chunks_is_copied_correctly() {
         });
     }
     assert!(hold_count > 0, "no copy of several chunks had a live hold");
+}
+
+/// Answers the first request with a list of blocks.
+struct BlockServer(Value);
+
+impl Connection for BlockServer {
+    fn send_text(&mut self, _: String) -> std::io::Result<()> {
+        Ok(())
+    }
+
+    fn receive_text(&mut self, _: Duration) -> std::io::Result<Option<bytes::Bytes>> {
+        let context = json!({"slot": 90, "height": 58, "commitment": "confirmed"});
+        Ok(Some(json!({"id": 1, "result": {"context": context, "value": self.0}}).to_string().into()))
+    }
+}
+
+#[test]
+fn a_height_beyond_the_pages_is_wrong_only_if_the_answering_node_lacks_that_block() {
+    let genesis_json = include_bytes!("../../cli/tests/recovery/fixtures/network-cac4a66/genesis.json");
+    for (blocks, is_wrong) in [(json!([]), true), (json!([{"header": ""}]), false)] {
+        let feed = Feed::new(Source::Remote, 0);
+        feed.record_page(Instant::now() + Duration::from_secs(3600), 56);
+        let mut session = Session::new(feed, genesis_json, Box::new(BlockServer(blocks))).unwrap();
+        let failure = session.wait_for_height(58).unwrap_err();
+        assert_eq!(matches!(failure, Failure::Wrong(_)), is_wrong);
+    }
 }
