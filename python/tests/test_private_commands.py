@@ -99,3 +99,9 @@ async def test_search_reports_no_absence_for_a_chain_that_knew_another_key(tmp_p
             assert "was not searched" in shell.run_command(f"{search} INV-1 --access-key new.json").stderr
             assert "no confirmed transaction" in shell.run_command(f"{search} INV-2 --access-key bob").stderr
             shell.assert_success(f"{search} INV-1 --access-key alice")
+            # The validator is a participant only on the successor.
+            validator_search = f"{search} INV-1 --access-key {cluster.directory}/validator-0/key.json"
+            assert "was not searched" in shell.run_command(validator_search).stderr
+            shell.assert_success("transfer --key bob --to carol --amount 1 --reference INV-1")
+            result = shell.run_command(validator_search)
+            assert result.returncode == 0 and "the list may be incomplete" in result.stderr

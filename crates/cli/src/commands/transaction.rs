@@ -1,7 +1,7 @@
 //! `mesa transaction`: looks up transactions by id or by payment reference.
 
 use anyhow::{Context, bail, ensure};
-use mesa_api::methods::{FindTransactions, GetReceiptProof, GetSlot, GetTransaction};
+use mesa_api::methods::{FindTransactions, GetSlot, GetTransaction};
 use mesa_api::{ErrorCode, ReadMethod, ReadOptions, Response, TransactionRecord};
 use mesa_client::{Client, ClientError, Outcome, Resolution};
 use mesa_types::{Code, Transaction, TransactionId};
@@ -13,7 +13,9 @@ use crate::wallet::format::{
     escape_for_terminal, format_events, format_name, format_time, get_instruction_name, list_batch_references,
 };
 use crate::wallet::network::{NetworkArguments, parse_predecessor};
-use crate::wallet::predecessors::{describe_continuation, find_earlier_record, read_page_across_chains};
+use crate::wallet::predecessors::{
+    describe_continuation, find_earlier_record, is_restricted, read_page_across_chains,
+};
 use crate::wallet::run_future;
 use crate::wallet::stored_reads::find_stale_archive_options;
 
@@ -165,13 +167,6 @@ async fn describe_absence(client: &Client, reference: &str, options: ReadOptions
             "no confirmed transaction{scope} has reference {reference:?}, unless as a batch's failed payment"
         ),
     }
-}
-
-/// Whether the node omits other wallets' records from a search. Only then does it refuse a receipt proof as forbidden.
-async fn is_restricted(client: &Client) -> bool {
-    let result =
-        client.read_once(&GetReceiptProof { id: TransactionId([0; 32]) }, ReadOptions::CONFIRMED).await;
-    result.is_err_and(|error| error.get_code() == Some(ErrorCode::Forbidden))
 }
 
 /// Like [`Client::read`]. The inner error is a restored chain's refusal to report an absence, which no retry ends.

@@ -1,7 +1,7 @@
 //! Continues lookups and lists of transactions on the chains that disaster recoveries have ended.
 
-use mesa_api::methods::{FindTransactions, GetTransaction};
-use mesa_api::{Method, Page, ReadMethod, ReadOptions, TransactionRecord};
+use mesa_api::methods::{FindTransactions, GetReceiptProof, GetTransaction};
+use mesa_api::{ErrorCode, Method, Page, ReadMethod, ReadOptions, TransactionRecord};
 use mesa_client::{Client, ClientError};
 use mesa_types::{ChainId, Genesis, TransactionId};
 
@@ -78,20 +78,37 @@ pub async fn read_page_across_chains<M: ReadMethod<Output = Page<TransactionReco
             }
             (next_cursor, _) => next_cursor,
         };
-        if M::NAME == FindTransactions::NAME && items.is_empty() {
-            check_search_coverage(own_client, &searched_ancestors).await?;
+        if M::NAME == FindTransactions::NAME {
+            match check_search_coverage(own_client, &searched_ancestors).await {
+                Err(error) if !items.is_empty() => eprintln!("warning: the list may be incomplete: {error}"),
+                result => result?,
+            }
         }
         return Ok(Page { items, next_cursor, previous_chain_id });
     }
 }
 
-/// Fails if a private archive of one of `ancestors` has omitted the records of a wallet whose key `client` has.
+/// Whether the node omits other wallets' records from a search. Only then does it refuse a receipt proof as forbidden.
+pub async fn is_restricted(client: &Client) -> bool {
+    let result =
+        client.read_once(&GetReceiptProof { id: TransactionId([0; 32]) }, ReadOptions::CONFIRMED).await;
+    result.is_err_and(|error| error.get_code() == Some(ErrorCode::Forbidden))
+}
+
+/// Fails if a private archive of one of `ancestors` has omitted records of a kind that the chain of `client` shows.
 async fn check_search_coverage(client: &Client, ancestors: &[Client]) -> Result<(), ClientError> {
     for ancestor in ancestors {
         if let Some(wallet) = client.find_hidden_wallet(ancestor).await? {
             return Err(ClientError::InvalidInput(format!(
                 "the ended chain {} may have the transaction, but was not searched, because wallet {wallet} had \
                  another key there; pass that key, a guardian's or a participant's as --access-key",
+                ancestor.get_genesis().chain_id
+            )));
+        }
+        if is_restricted(ancestor).await && !is_restricted(client).await {
+            return Err(ClientError::InvalidInput(format!(
+                "the ended chain {} may have the transaction, but was not searched for other wallets than those of \
+                 --access-key; pass a key that is in its archive's participant_keys",
                 ancestor.get_genesis().chain_id
             )));
         }
