@@ -165,7 +165,8 @@ impl Comparison<'_> {
     /// Describes each claim that the chain gives up, or may give up.
     pub fn list_losses(&self, genesis: &Genesis) -> Result<Vec<String>> {
         let (mut losses, last_certified_slot) = (Vec::new(), self.find_last_certified_slot()?);
-        for Source { path, confirmed, certified, conflict, is_validator, .. } in self.sources {
+        for Source { path, confirmed, certified, conflict, is_validator, unverified_slot, .. } in self.sources
+        {
             let path = path.display();
             // An archive stores a block only below a confirmation, so its claim implies one that may be of a later slot.
             let may_be_unconfirmed =
@@ -176,7 +177,14 @@ impl Comparison<'_> {
                 && !self.index.is_on_chain(*block_id)?
                 && !(may_be_unconfirmed && self.has_switched_past(*slot, last_certified_slot)?)
             {
-                losses.push(format!("{path} shows that slot {slot} was certified"));
+                let cause = match *unverified_slot > Some(last_certified_slot) {
+                    true => {
+                        ", and has certificates of a validator set that no source proves; if its file validator-sets is \
+                         missing or damaged, copy that of any node of this chain to it"
+                    }
+                    false => "",
+                };
+                losses.push(format!("{path} shows that slot {slot} was certified{cause}"));
             }
             let Some((slot, block_id)) = confirmed else { continue };
             if let Some(reason) = conflict

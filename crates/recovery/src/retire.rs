@@ -15,14 +15,14 @@ use mesa_validator::retirement::{
 use serde::Serialize;
 use toml::{Table, Value};
 
-use crate::chain::{ChainRequest, RecoveredChain, recover_chain};
+use crate::chain::{ChainRequest, RecoveredChain, lock_source, recover_chain};
 use crate::index::Index;
 use crate::output::{
     ARCHIVE_CONFIG_FILE, DATA_DIRECTORY, GENESIS_FILE, PEERS_FILE, PREDECESSOR_DIRECTORY, SNAPSHOT_FILE,
     create_work_directory, describe_superseded_blocks,
 };
 use crate::replay::Replayer;
-use crate::scan::scan_source;
+use crate::scan::{Source, scan_source};
 use crate::sets::Sets;
 use crate::successor::{
     GenesisInputs, Membership, Successor, build_successor, list_signing_sets, take_tables,
@@ -33,6 +33,8 @@ use crate::successor::{
 pub struct RetirementOptions {
     /// The output of [`write_successor`](crate::write_successor).
     pub successor_directory: PathBuf,
+    /// The validator's final data directory of the predecessor, if the configuration is of a superseded attempt.
+    pub predecessor_data_directory: Option<PathBuf>,
     /// The predecessor's last height, if the operator gives up the blocks of which this disk has only evidence.
     pub accepted_height: Option<u64>,
     /// The height of this disk's last block, if the operator discards the transactions that the successor lacks.
@@ -219,22 +221,28 @@ fn verify_successor(
     let (actual, expected) = (previous.compute_chain_id(), predecessor.chain_id);
     ensure!(actual == expected, "{} is of chain {actual}, expected {expected}", archive_directory.display());
     let (mut source_paths, mut losses) = (vec![archive_directory.join(DATA_DIRECTORY)], Vec::new());
-    let mut superseded_height = None;
-    if *own_genesis == previous {
-        source_paths.push(config.data_directory.clone());
+    let (mut superseded_height, mut final_directory) = (None, options.predecessor_data_directory.as_ref());
+    let _lock = if *own_genesis == previous {
+        ensure!(
+            final_directory.replace(&config.data_directory).is_none(),
+            "--config is of the predecessor, and names its data directory; omit --predecessor-data"
+        );
+        None
     } else {
         let verifier = Sets::read(own_genesis, &[])?.build_verifier(own_genesis)?;
         let index =
             &Index::create(create_work_directory(&archive_directory)?, own_genesis.compute_chain_id())?;
         let source = scan_source(index, &verifier, &config.data_directory, 0)?;
-        superseded_height = source.last_payload_height;
+        superseded_height = find_superseded_height(index, &source)?;
         losses.extend(
             source
                 .certified
                 .filter(|(slot, _)| *slot > Slot::GENESIS)
                 .map(|(slot, _)| format!("the superseded chain of --config has certified slot {slot}")),
         );
-    }
+        final_directory.map(|path| lock_source(path)).transpose()?
+    };
+    source_paths.extend(final_directory.cloned());
     let request = ChainRequest {
         genesis_snapshot_file: &archive_directory.join(SNAPSHOT_FILE),
         source_paths: &source_paths,
@@ -251,28 +259,38 @@ fn verify_successor(
     let incident_directory = &options.successor_directory.join("incidents");
     let mut chain = recover_chain(&Replayer { index, genesis: &previous, incident_directory }, &request)?;
     chain.losses.extend(losses);
-    // The configuration of an attempt does not name the predecessor's disk, but the same last block was accepted for it.
-    let has_final_log = match own_genesis.predecessor.as_ref().filter(|_| *own_genesis != previous) {
-        Some(superseded) => superseded.block_id == predecessor.block_id,
-        None => chain.is_last_source_complete,
-    };
-    ensure!(
-        has_final_log || !is_log_owner,
-        "the successor relies on a source with this validator's log, but {} lacks that log, so the source may be an old \
-         copy; if it is the disk on which the validator last ran, use it as data_directory of chain {}; otherwise write \
-         the successor again without that source",
-        config.data_directory.display(),
-        predecessor.chain_id
-    );
-    let remedy = match superseded_height {
-        Some(_) => "recover from the chain of --config instead of superseding it",
-        None => "write another successor with this validator's data directory as a source",
-    };
-    let mut omissions = Vec::from_iter(superseded_height.or(chain.omitted_height).map(|height| {
-        let path = config.data_directory.display();
-        let loss = format!("{path} holds blocks up to height {height} that the successor lacks, whose payments may be confirmed");
+    if is_log_owner {
+        let path = final_directory.context(
+            "the successor relies on a source with this validator's log, and --config is of a superseded attempt; pass \
+             the data directory with which the validator last ran on the predecessor as --predecessor-data; if that is \
+             lost, write the successor again without that source",
+        )?;
+        ensure!(
+            chain.is_last_source_complete,
+            "the successor relies on a source with this validator's log, but {} lacks that log, so the source may be an \
+             old copy; if it is the disk on which the validator last ran on chain {}, use it instead of that directory; \
+             otherwise write the successor again without that source",
+            path.display(),
+            predecessor.chain_id
+        );
+    }
+    let describe_omission = |path: &Path, height, remedy| {
+        let path = path.display();
+        let loss = format!(
+            "{path} holds blocks up to height {height} that the successor lacks, whose payments may be confirmed"
+        );
         (height, loss, remedy)
+    };
+    let mut omissions = Vec::from_iter(superseded_height.map(|height| {
+        let remedy = "recover from the chain of --config instead of superseding it";
+        describe_omission(&config.data_directory, height, remedy)
     }));
+    let remedy = "write another successor with this validator's data directory as a source";
+    omissions.extend(
+        final_directory
+            .zip(chain.omitted_height)
+            .map(|(path, height)| describe_omission(path, height, remedy)),
+    );
     // The configuration of an attempt does not name the predecessor's disk, but the key has compared the attempt with it.
     if let Some(superseded) = own_genesis.predecessor.as_ref().filter(|_| *own_genesis != previous)
         && chain.omits_blocks_of(index, superseded)?
@@ -302,6 +320,18 @@ fn verify_successor(
     }
     check_genesis(&previous, &mut chain, successor, &options.destroyed)?;
     Ok(chain.losses)
+}
+
+/// Returns the height up to which a superseded attempt's `source` may have had transactions. `index` has only that source.
+fn find_superseded_height(index: &Index, source: &Source) -> Result<Option<u64>> {
+    let Some((_, block_id)) = source.certified.filter(|(slot, _)| *slot > Slot::GENESIS) else {
+        return Ok(source.last_payload_height);
+    };
+    // Pruning and state sync leave no header of the earlier blocks.
+    let has_all_headers = index.link_chain(block_id)?.is_some_and(|lowest| lowest.height == 1);
+    let last_height =
+        source.snapshots.iter().map(|file| file.header.height).fold(source.last_height, u64::max);
+    Ok(source.last_payload_height.or((!has_all_headers).then_some(last_height)))
 }
 
 /// Fails unless `mesa recover successor` can have derived `successor` from `chain`.

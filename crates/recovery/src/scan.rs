@@ -54,6 +54,8 @@ pub(crate) struct Source {
     pub last_height: u64,
     /// If its log had later records than the readable ones, the most blocks that those can have held.
     pub max_lost_block_count: Option<u64>,
+    /// The slot of its highest certificate that its node has verified, and that the known validator sets reject.
+    pub unverified_slot: Option<Slot>,
     pub is_validator: bool,
     pub owner: Option<ValidatorId>,
     pub evidence: RecentEvidence,
@@ -316,6 +318,8 @@ impl Scanner<'_> {
                 self.source.evidence.add_statement(slot, Evidence::Certificate(certificate.clone()));
             }
         }
+        self.source.unverified_slot =
+            self.source.unverified_slot.max((has_verified && !is_valid).then_some(slot));
         if is_valid || has_verified {
             self.record_claim(slot, block_id, confirmation.is_some());
         }

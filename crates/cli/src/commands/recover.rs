@@ -27,6 +27,10 @@ enum Step {
         /// The validator's current TOML configuration.
         #[arg(long)]
         config: PathBuf,
+        /// If --config is of a superseded attempt: the data directory with which this validator last ran on the
+        /// predecessor. Never pass a backup.
+        #[arg(long, value_name = "DIRECTORY")]
+        predecessor_data: Option<PathBuf>,
         /// Gives up the blocks of which this validator has only evidence. Pass the height that the refusal names.
         #[arg(long, value_name = "HEIGHT")]
         accept_height: Option<u64>,
@@ -146,6 +150,7 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         }
         Step::Retire {
             config,
+            predecessor_data,
             accept_height,
             discard_height,
             destroyed,
@@ -155,6 +160,7 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         } => {
             let options = RetirementOptions {
                 successor_directory,
+                predecessor_data_directory: predecessor_data,
                 accepted_height: accept_height,
                 discarded_height: discard_height,
                 destroyed,

@@ -166,6 +166,26 @@ fn a_truncated_log_is_used_only_explicitly() {
 }
 
 #[test]
+fn a_log_that_has_lost_its_last_signer_state_counts_as_truncated_despite_a_later_record() {
+    let network = Network::new(4);
+    let chain = network.append_block(&network.extend_chain(&[], 10), true, |_| ());
+    let source = network.bind_owner(network.write_acking_source(&chain, &chain[10]), 0);
+    let confirmation = chain[9].confirmation.clone().unwrap();
+    let mut log = network.append_to_log(&source, &[]);
+    log.append_records(&[LogRecord::Confirmation { height: 10, confirmation }]).unwrap();
+    drop(log);
+    network.assert_recovers(&[&source], &chain);
+    let proposal = chain[10].proposal.encode();
+    edit_file(&find_file(&source, ".segment"), |bytes| {
+        let signature = borsh::to_vec(&chain[9].confirmation.as_ref().unwrap().signature).unwrap();
+        let start = bytes.windows(proposal.len()).position(|window| window == proposal).unwrap();
+        let end = bytes.windows(signature.len()).rposition(|window| window == signature).unwrap();
+        bytes[start / 512 * 512..end / 512 * 512].fill(0);
+    });
+    network.assert_loses(&[&source], &chain[..10], "last synced records are unreadable");
+}
+
+#[test]
 fn a_log_without_a_readable_watermark_counts_as_truncated() {
     let network = Network::new(4);
     let chain = network.extend_chain(&[], 20);
@@ -178,6 +198,21 @@ fn a_log_without_a_readable_watermark_counts_as_truncated() {
     }
     let [first, second] = [2, 3].map(|id| network.bind_owner(network.write_source(&chain), id));
     network.assert_recovers(&[&zeroed, &deleted, &first, &second], &chain);
+}
+
+#[test]
+fn the_refusal_for_a_confirmation_of_unknown_signers_names_the_file_of_the_set_proofs() {
+    let network = Network::new(4);
+    let chain = network.extend_chain(&[], 10);
+    for (signers, expected) in [(&network, "was certified\n"), (&Network::new(4), "its file validator-sets")]
+    {
+        let mut confirmation = chain[9].confirmation.clone().unwrap();
+        confirmation.signature = signers.sign_statement(&confirmation.vote);
+        let source = network.write_source(&chain[..5]);
+        let records = [LogRecord::Confirmation { height: 10, confirmation }];
+        network.append_to_log(&source, &[]).append_records(&records).unwrap();
+        network.assert_loses(&[&source], &chain[..5], expected);
+    }
 }
 
 #[test]

@@ -5,9 +5,10 @@ use std::path::{Path, PathBuf};
 use mesa_gateway::{GatewayConfig, Role};
 use mesa_node::Access;
 use mesa_recovery::{Membership, RecoveryOptions, RetirementOptions, RetirementReport, retire_predecessor};
+use mesa_storage::Snapshot;
 use mesa_testnet::NetworkDirectory;
 use mesa_types::predecessor::RetirementQuorum;
-use mesa_types::{Genesis, Hash, PublicKey, ValidatorId};
+use mesa_types::{Genesis, Hash, PublicKey, Slot, ValidatorId};
 use mesa_validator::{Config, initialize_data_directory};
 
 use crate::support::{build_retirement_options as build_options, *};
@@ -162,6 +163,59 @@ fn a_key_that_has_started_an_attempt_retires_it_through_that_configuration() {
         .unwrap();
     assert_refused(disaster.retire_validator(0, &second), "on which this key last ran");
     retire_predecessor(&config, &build_options(&second), &|_| ()).unwrap();
+}
+
+#[test]
+fn a_log_owner_with_the_configuration_of_an_attempt_retires_only_with_its_final_disk() {
+    let disaster @ Disaster { network, chain, .. } = &Disaster::new();
+    let longer_chain = network.append_block(chain, true, |_| ());
+    let disks = [0, 1].map(|id| network.bind_owner(network.write_source(&longer_chain), id));
+    // The second attempt has a later last block than the first, and the third has the same as the second.
+    let mut attempt = disaster.write_successor(&[], |_| ()).unwrap();
+    (0..4).for_each(|index| drop(disaster.retire_validator(index, &attempt).unwrap()));
+    initialize_validator(&attempt, 0).unwrap();
+    for _ in 0..2 {
+        let config = load_successor_config(&attempt, 0);
+        let edit_options = |options: &mut RecoveryOptions| {
+            (options.source_paths, options.unconfirmed_blocks) = (disks.to_vec(), None);
+            options.superseded_genesis_files.push(config.genesis_file.clone());
+        };
+        let next = disaster.write_successor(&[], edit_options).unwrap();
+        let retire_with = |config: &Config, path: Option<&PathBuf>| {
+            let options =
+                RetirementOptions { predecessor_data_directory: path.cloned(), ..build_options(&next) };
+            retire_predecessor(config, &options, &|_| ())
+        };
+        assert_refused(retire_with(&config, None), "as --predecessor-data");
+        assert_refused(retire_with(&config, Some(&network.write_source(&chain[..5]))), "may be an old copy");
+        let later_disk = network.write_source(&network.extend_chain(&longer_chain, 4));
+        assert_refused(retire_with(&config, Some(&later_disk)), "--discard-height 15");
+        assert_refused(retire_with(&disaster.load_config(1), Some(&disks[1])), "omit --predecessor-data");
+        retire_with(&config, Some(&disks[0])).unwrap();
+        retire_with(&load_successor_config(&attempt, 1), Some(&disks[1])).unwrap();
+        (2..4).for_each(|index| drop(disaster.retire_validator(index, &next).unwrap()));
+        initialize_validator(&next, 0).unwrap();
+        attempt = next;
+    }
+}
+
+#[test]
+fn the_accepted_height_discards_no_pruned_block_of_a_superseded_attempt() {
+    let disaster = Disaster::new();
+    let first = disaster.write_successor(&[3, 4], |_| ()).unwrap();
+    (0..3).for_each(|index| drop(disaster.retire_validator(index, &first).unwrap()));
+    initialize_validator(&first, 0).unwrap();
+    let config = load_successor_config(&first, 0);
+    let mut snapshot = Snapshot::read(&config.genesis_snapshot_file).unwrap();
+    (snapshot.header.slot, snapshot.header.height) = (Slot(43), 40);
+    snapshot.write(&config.data_directory.join("snapshots/40.snapshot")).unwrap();
+    let files = vec![config.genesis_file.clone()];
+    let second =
+        disaster.write_successor(&[3, 4], |options| options.superseded_genesis_files = files).unwrap();
+    let options = RetirementOptions { accepted_height: Some(10), ..build_options(&second) };
+    assert_refused(retire_predecessor(&config, &options, &|_| ()), "--discard-height 40");
+    retire_predecessor(&config, &RetirementOptions { discarded_height: Some(40), ..options }, &|_| ())
+        .unwrap();
 }
 
 #[test]

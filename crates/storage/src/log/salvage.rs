@@ -33,6 +33,8 @@ pub(crate) fn salvage_log<E: From<StorageError>>(
 ) -> Result<(), E> {
     let names = skip_damage(SegmentName::list_segments(log_path))?.unwrap_or_default();
     let first_index = names.iter().rposition(|name| name.prior_height < min_height).unwrap_or(0);
+    let file_names = skip_damage(list_names(log_path))?.unwrap_or_default();
+    let owners = Vec::from_iter(file_names.iter().filter_map(|name| DirectoryOwner::parse_validator(name)));
     let mut end = Watermark::default();
     for name in &names[first_index..] {
         let (path, compacted_path) = (name.get_path(log_path), name.get_compacted_path(log_path));
@@ -40,10 +42,8 @@ pub(crate) fn salvage_log<E: From<StorageError>>(
             visit(SalvagedItem::ChainId(segment.index.header.chain_id))?;
         }
         salvage_compacted(&read_file(&compacted_path)?, chain_id, *name, visit)?;
-        end = Watermark {
-            sequence: name.sequence,
-            length: salvage_segment(&read_file(&path)?.into(), &path, visit)?,
-        };
+        let length = salvage_segment(&read_file(&path)?.into(), &path, !owners.is_empty(), visit)?;
+        end = Watermark { sequence: name.sequence, length };
     }
     let watermark = skip_damage(Watermark::read_file(&log_path.join(WATERMARK_FILE)))?;
     if watermark.is_none() && !names.is_empty() {
@@ -57,10 +57,7 @@ pub(crate) fn salvage_log<E: From<StorageError>>(
         };
         visit(SalvagedItem::TruncatedLog { max_block_count })?;
     }
-    for name in skip_damage(list_names(log_path))?.unwrap_or_default() {
-        DirectoryOwner::parse_validator(&name).map(SalvagedItem::Owner).map_or(Ok(()), &mut *visit)?;
-    }
-    Ok(())
+    owners.into_iter().map(SalvagedItem::Owner).try_for_each(visit)
 }
 
 /// Unreadable sectors are zeros, and a missing file is empty.
@@ -73,16 +70,18 @@ fn read_file(path: &Path) -> Result<Vec<u8>> {
     }
 }
 
-/// Returns the end of the last sector that has a valid record.
+/// Returns the end of the last sector that has a valid record. If `is_validator`, a record after a damaged range counts
+/// only once a signer state follows, because no other record shows what was acked in that range.
 fn salvage_segment<E: From<StorageError>>(
     segment: &Bytes,
     path: &Path,
+    is_validator: bool,
     visit: Visitor<'_, E>,
 ) -> Result<u64, E> {
     if let Some(header) = skip_damage(SegmentHeader::decode(segment, path))? {
         visit(SalvagedItem::ChainId(header.chain_id))?;
     }
-    let (mut offset, mut last_end) = (0, 0);
+    let (mut offset, mut last_end, mut complete_end) = (0, 0usize, 0);
     while offset < segment.len() {
         let bytes = &segment[offset..];
         let decoded = may_be_record(bytes).then(|| decode_record(bytes, |bytes| segment.slice_ref(bytes)));
@@ -91,12 +90,17 @@ fn salvage_segment<E: From<StorageError>>(
             continue;
         };
         visit_gap(&segment[last_end..offset], visit)?;
+        let is_contiguous =
+            complete_end == last_end && offset <= last_end.next_multiple_of(SECTOR_BYTES) + FRAME_BYTES;
         offset += length;
         last_end = offset;
+        if !is_validator || is_contiguous || matches!(record, DecodedRecord::Safety(_)) {
+            complete_end = offset;
+        }
         visit_record(record, Some((path, offset as u64)), visit)?;
     }
     visit_gap(&segment[last_end..], visit)?;
-    Ok(last_end.next_multiple_of(SECTOR_BYTES) as u64)
+    Ok(complete_end.next_multiple_of(SECTOR_BYTES) as u64)
 }
 
 /// Excludes most offsets without computing a checksum. A proposal has its height in the prefix and in the header, which
