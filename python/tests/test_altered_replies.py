@@ -28,7 +28,7 @@ from mesa_client.transactions import TransactionBody
 
 EUR, RESPONSE_DOMAIN = 1, 11
 FUNDS, EARLIER_AMOUNT, HELD_AMOUNT, AMOUNT, FEE_FUNDS = 1000, 100, 9, 7, 1000
-CONCURRENT_CASES = 32
+CONCURRENT_CASES = 16
 SHARED_METHODS = {
     "getGenesis",
     "getChallenge",
@@ -119,6 +119,8 @@ class Case:
         process = await asyncio.create_subprocess_exec(
             PROGRAM,
             *f"{command} --key key.json --state-dir state --rpc {','.join(self.addresses)}".split(),
+            # Selecting a chain has a timeout of 3 s, which a loaded host exceeds.
+            f"--chain-id={self.cluster.chain_id}",
             cwd=self.directory,
             stdout=asyncio.subprocess.DEVNULL,
             stderr=asyncio.subprocess.PIPE,
@@ -155,7 +157,9 @@ async def run_payout(case: Case) -> None:
 
 async def run_python(case: Case) -> None:
     """On a private node, the client has a participant's key, because it would otherwise trust that node."""
-    options = ClientOptions(hedge_delay=None, retry_timeout=TEST_TIMEOUT_SECONDS)
+    options = ClientOptions(
+        chain_id=case.cluster.chain_id, hedge_delay=None, retry_timeout=TEST_TIMEOUT_SECONDS
+    )
     async with await Client.connect(case.addresses, options) as client:
         client.add_access_key(case.participant_key)
         wallet = await Wallet.open(client, SigningKey(SEED, case.wallets[0]))
