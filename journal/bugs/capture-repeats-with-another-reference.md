@@ -8,6 +8,8 @@
 
 **Fix.** The comparison with journaled transactions ignores a capture's reference, as it does the other fields that the user does not type.
 
+**A regression,** found by a model tester of that fix. `resolve` reported an expired capture as `applied`, because another program had captured the same amount with another reference. Two references that are both present must now be equal. If one is empty, the captures still count as one, because a repetition looks the same. Test: `expired_capture_resolves_only_as_a_capture_with_its_reference_or_none`.
+
 **Cost.** None.
 
 **Test.** `interrupted_capture_blocks_its_repetition_after_its_hold_is_pruned`.

@@ -19,7 +19,7 @@ This entry first argued that no fix exists for a row in flight. A model's second
 
 **Cause.** A round sent all transactions after its first together. A transfer that took the nonce of one released the next, whatever it had paid.
 
-**Fix.** A transaction is sent only after a proof of the one before it. If that was superseded, the blocks up to the superseding transaction are searched first. A match, a failed search or a second consecutive supersession cancels the rest of the round. Cancelling at each supersession needs no search, but was rejected, because every unrelated payment would cost up to a round of `noop`s.
+**Fix.** A transaction is sent only after a proof of the one before it. If that was superseded, the blocks up to the superseding transaction are searched first. A match or a failed search ends the round. That first version had [several regressions](sequential-payout-rounds-regress.md). Cancelling at each supersession needs no search, but was rejected, because every unrelated payment would cost up to a round of `noop`s.
 A resumed round is also resent singly, and cancelled from its first superseded transaction on.
 A round must end before it expires, so one of single transfers now starts with 16 rows and grows with the rows that the previous one *paid*. Its size used to follow the rows that it had signed, and a round that was superseded at once would have looked fast.
 

@@ -13,7 +13,10 @@ The first fix lacked the second condition, and a model tester had the subtotal o
 A fixed limit on the file's size was not built, because it ignores how round the amounts are.
 Of 500 files with uniformly random amounts, the rule refused none with 10 rows up to 30.00, 50 rows up to 150.00 or 5,000.00, or 300 rows up to 900.00. With 300 rows up to 5.00, all rules together refused 3.
 
-**Tests.** `total_row_with_an_unknown_label_and_its_own_address_is_refused`, `few_files_have_an_inner_sum_by_chance`.
+A model tester of that rule had 49.99, 50.00 and 99.99 refused, and three thirds before 1,000.00, because real amounts are not uniform. A round sum is now a payment, and the divisor is also computed with prices rounded up.
+The tester also had an inner subtotal of two salaries of 1,234.56 paid. That stays a limit. Refusing every inner sum with an unround divisor would refuse files of one rate times small quantities, such as dividends, in which most rows can be such a sum.
+
+**Tests.** `label_word_or_sum_alone_is_a_payment`, `total_row_with_an_unknown_label_and_its_own_address_is_refused`, `few_files_have_an_inner_sum_by_chance`.
 
 ## What has no fix
 
@@ -21,7 +24,7 @@ In each case, the same input is also a correct payout, so any refusal would hit 
 
 | Input | The correct payout that equals it |
 | --- | --- |
-| An outdated total with an address and an unknown label, or one subtotal that a file of its length often has by chance, such as one of round amounts | A payment to a payee of that name. `--expect-total` and `--expect-rows` supply what the file lacks |
+| An outdated total with an address and an unknown label, or one subtotal that a file of its length often has by chance, such as one of round or equal amounts | A payment to a payee of that name. `--expect-total` and `--expect-rows` supply what the file lacks |
 | `DO NOT PAY` in a name or a reference | Those cells are free text in any language. A list of phrases would be incomplete, and a `status` column states this |
 | A copy with new references, over five days after its payment | A weekly payout. Payment ids tell the two apart |
 | A copy with a `--since` after its payment | The user has excluded those blocks, which may be pruned. Other payouts' journals were not used instead, because they cover only one machine |

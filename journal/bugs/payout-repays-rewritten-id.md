@@ -17,13 +17,14 @@
 
 A model tester then had a row paid again after the placeholder `0`. An id of zeros and punctuation, or a negative number, now counts as having no digit.
 The limit of five days existed because one old `NULL` would stop a recurring payment for good. An older placeholder now matches too, until an id of the row's kind has paid those terms.
+The next model tester corrected `NULL` to `P001`, which has the same length. A short list of null markers now counts whatever its length.
 
 **No fix exists** where the input is also a correct payout:
 
 | Input | The correct payout that equals it |
 | --- | --- |
 | A placeholder such as `9999` or `TBD1` | Two equal payments with two ids |
-| A word with the length of the alphanumeric id that replaces it | The same, with random ids |
+| Another word with the length of the alphanumeric id that replaces it | The same, with random ids |
 | A correction after five days, and after a later payment with those terms and a real id | The next payment of that series |
 
 **Cost.** These matches need `--pay-again=LINE` if they are new payments, as does a counter that starts at 0.

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use mesa_api::methods::{GetSlot, GetStatus};
+use mesa_api::methods::{GetSlot, GetStatus, GetWallet};
 use mesa_api::{Commitment, ReadOptions};
 use mesa_types::batch::BATCH_RULES_VERSION;
 use mesa_types::{Leg, Slot};
@@ -26,7 +26,9 @@ use crate::payout::results::{
 use crate::payout::rounds::{Rounds, build_instruction};
 use crate::payout::sheet::{Payment, Row, report_line_errors};
 use crate::wallet::account_history::parse_time;
-use crate::wallet::journal::{Cutoff, Entry, Journal, JournalState, Record, RowKey, StateDirectory};
+use crate::wallet::journal::{
+    Cutoff, Entry, FinalOutcome, Journal, JournalState, Record, RowKey, StateDirectory,
+};
 use crate::wallet::network::NetworkArguments;
 use crate::wallet::run_future;
 use crate::wallet::sender::{KeyArguments, Sender};
@@ -451,6 +453,26 @@ impl<'a> Payout<'a> {
         self.arguments.first_nonce.max(sent_nonce).unwrap_or(0).max(logged_nonce)
     }
 
+    /// Returns a current slot in which no other payout has reserved the payer's next nonce.
+    async fn wait_for_other_payouts(&self, journal_state: &JournalState) -> anyhow::Result<Slot> {
+        let (client, wallet) = (self.sender.get_client(), self.sender.wallet.get_id());
+        // The quorum round excludes the state of a halted or lagging validator.
+        let slot = client.read(&GetSlot {}, ReadOptions::FINALIZED).await?.value;
+        let payer = client.read(&GetWallet { wallet }, ReadOptions::CONFIRMED.with_min_slot(slot)).await?;
+        let has_own_reservation = journal_state.attempts.iter().any(|attempt| {
+            let (transaction, envelope) = (&attempt.transaction, attempt.transaction.envelope);
+            matches!(attempt.ending, Some(FinalOutcome::Applied { .. }))
+                && attempt.earlier_chain_id.is_none()
+                && attempt.payment_index.is_none()
+                && envelope.wallet == wallet
+                && envelope.expiry_slot > payer.context.slot
+                && (1..=transaction.get_reserved_count())
+                    .contains(&payer.value.nonce.saturating_sub(envelope.nonce))
+        });
+        let payer = if has_own_reservation { payer } else { client.wait_until_unreserved(wallet).await? };
+        Ok(payer.context.slot)
+    }
+
     /// Describes, by line, the payment that matches each unsent row and is not confirmed, such as another run's.
     async fn search_unpaid_rows(&self, journal_state: &JournalState) -> anyhow::Result<HashMap<u64, String>> {
         ensure!(journal_state.list_unresolved().is_empty(), "the payout's own transactions have no outcome");
@@ -460,15 +482,15 @@ impl<'a> Payout<'a> {
         if transfers.is_empty() {
             return Ok(HashMap::new());
         }
-        let payer = self.sender.get_client().wait_until_unreserved(self.sender.wallet.get_id()).await?;
-        let options = ReadOptions::CONFIRMED.with_min_slot(payer.context.slot);
+        let end_slot = self.wait_for_other_payouts(journal_state).await?;
+        let options = ReadOptions::CONFIRMED.with_min_slot(end_slot);
         let cutoffs = Choices::new(&self.rows, journal_state, None, false)?.list_search_cutoffs(
             &transfers,
             journal_state,
             0,
         );
         let first_height = self.select_first_height(&cutoffs, options).await?;
-        let search = self.build_search(&transfers, journal_state, first_height, payer.context.slot);
+        let search = self.build_search(&transfers, journal_state, first_height, end_slot);
         let earlier = EarlierChains::search_chains(&search, &cutoffs, u64::MAX).await?;
         let payments = earlier.list_with(earlier.continue_search(search).list_unproven_payments().await?);
         let conflicts = transfers.iter().zip(describe_conflicts(&transfers, &cutoffs, &payments));

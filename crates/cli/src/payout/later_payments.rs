@@ -173,6 +173,12 @@ impl<'a> LaterPayments<'a> {
         Ok(end.nonce)
     }
 
+    /// Starts the next search at `checkpoint`, because earlier blocks may be pruned by then. [`Self::check_new_blocks`]
+    /// must have covered those, and each lower nonce must be searched or consumed by this run.
+    pub fn set_checkpoint(&mut self, checkpoint: Checkpoint) {
+        self.checkpoint = checkpoint;
+    }
+
     /// Searches up to the proven `reservation`, which consumed `nonce`. Returns false if an earlier reservation covers
     /// that nonce, and fails if a payment matches one of `transfers`.
     pub async fn check_reservation(
@@ -189,7 +195,7 @@ impl<'a> LaterPayments<'a> {
         }
     }
 
-    /// Fails if a payment since the last call matches one of the rows that the last round has `paid`, or an `unpaid` one.
+    /// Fails if a payment since the last call matches one of the rows that this run has `paid`, or an `unpaid` one.
     /// Only payouts respect a reservation, and a payee's settlement or capture consumes no nonce of the payer.
     pub async fn check_new_blocks(
         &mut self,

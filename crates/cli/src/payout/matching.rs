@@ -1,8 +1,12 @@
 //! Decides whether a row may repeat a payment, a hold or another row, by their references and payment ids.
 
+use super::columns::is_listed;
 use super::payment_ids::split_payment_id;
 use super::references::PaymentIndex;
 use super::sheet::Payment;
+
+/// What programs print for a missing value.
+const NULL_MARKERS: &str = "null none nil nan undefined missing unknown n/a na";
 
 fn replace_reference(payment: &Payment, text: &str) -> Payment {
     Payment { reference: text.into(), ..*payment }
@@ -17,7 +21,10 @@ fn has_serial_number(id: &str) -> bool {
 /// Whether `word`, an id without a serial number, may be what a failed lookup has left of `id`, as `NULL` is. Random ids of one
 /// length lack digits by chance.
 fn may_be_placeholder(word: &str, id: &str) -> bool {
-    word.len() != id.len() || !word.contains(char::is_alphabetic) || !id.contains(char::is_alphabetic)
+    is_listed(NULL_MARKERS, &word.to_lowercase())
+        || word.len() != id.len()
+        || !word.contains(char::is_alphabetic)
+        || !id.contains(char::is_alphabetic)
 }
 
 /// Maps payments to the caller's indexes.
@@ -122,6 +129,8 @@ mod tests {
             ("a id=1134567890123456789", "a id=1134567890123456800", false, true),
             ("a id=NULL", "a id=PAY-7", true, true),
             ("id=NULL", "id=1001", true, true),
+            ("a id=NULL", "a id=P001", true, true),
+            ("a id=N/A", "a id=P01", true, true),
             ("a id=NULL", "a id=PAY-7", false, true),
             ("a id=0", "a id=PAY-2", true, true),
             ("a id=0.0", "a id=A-2", true, true),

@@ -16,11 +16,11 @@ use mesa_api::limits::MAX_BATCH_TRANSACTIONS;
 use mesa_api::{Commitment, EventInfo, ReadOptions};
 use mesa_client::{Outcome, Resolution, SignedTransaction, TransactionState, Wallet};
 use mesa_types::batch::{self, split_payments};
-use mesa_types::{Envelope, Instruction, Reference};
+use mesa_types::{Code, Instruction, Reference};
 
 use super::accounts::check_funds;
 use super::earlier_payments::Transfer;
-use super::later_payments::LaterPayments;
+use super::later_payments::{Checkpoint, LaterPayments};
 use super::results::{Summary, Totals};
 use crate::wallet::arguments::parse_reference;
 use crate::wallet::journal::{Action, Attempt, Entry, FinalOutcome, Journal, Record};
@@ -34,6 +34,8 @@ const MIN_ROUND_ROWS: usize = MAX_BATCH_TRANSACTIONS;
 const MAX_ROUND_ROWS: usize = 16_384;
 /// A round gets the rows that the previous one would have paid in this time, which is half a request timeout.
 const ROUND_DURATION: Duration = Duration::from_secs(4);
+/// The rest of a sequential round is signed again if it expires within this time.
+const EXPIRY_MARGIN: Duration = Duration::from_secs(5);
 const MIN_NOOP_COUNT: usize = 8;
 const MAX_NOOP_COUNT: usize = MAX_BATCH_TRANSACTIONS / 2;
 /// One in this many `noop`s competes for the reservation. The others keep the payments' nonces free during the search.
@@ -95,15 +97,31 @@ pub async fn estimate_fees(
     Ok(total)
 }
 
+fn count_applied(results: &[(Outcome, Option<Resolution>)]) -> usize {
+    results.iter().filter(|(outcome, _)| outcome.get_applied().is_some()).count()
+}
+
 /// How other payers affected a round.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Contention {
     /// They consumed none of its nonces.
     None,
+    /// They consumed none of its nonces, but its last rows could not be sent before its expiry.
+    Expired,
     /// It started with `noop`s, of which this many were consumed before it sent its payments, and it paid every row.
     Absorbed(usize),
     /// Some of its rows are proven to be unpaid, or were not sent.
     Superseded,
+}
+
+struct RoundReport {
+    contention: Contention,
+    /// The nonce after the round.
+    end_nonce: u64,
+    /// The start of the block of its last transaction, with `end_nonce`, if all of them have applied.
+    checkpoint: Option<Checkpoint>,
+    /// Excludes the signing, because a signer's delay does not shrink with the round.
+    duration: Duration,
 }
 
 /// What the rounds of one run share.
@@ -127,7 +145,8 @@ impl Rounds<'_> {
         let min_row_count = if self.uses_batches { MIN_ROUND_ROWS } else { MIN_ROUND_TRANSFERS };
         let (mut row_limit, mut noop_count, mut stalled_count) = (min_row_count, 0, 0);
         let (sender, mut wallet_copy, mut previous_contention) = (self.sender, None, Contention::None);
-        self.later_payments.check_new_blocks(&[], &unpaid, self.journal).await?;
+        let mut paid = Vec::new();
+        self.later_payments.check_new_blocks(&paid, &unpaid, self.journal).await?;
         while !unpaid.is_empty() {
             if previous_contention != Contention::None {
                 ensure!(
@@ -149,31 +168,37 @@ impl Rounds<'_> {
                 row_limit =
                     row_limit.min(batch_limit).clamp(min_row_count, MAX_BATCH_TRANSACTIONS - noop_count);
             }
-            let (row_count, start_time) = (row_limit.min(unpaid.len()), Instant::now());
+            let (row_count, earlier_paid_count) = (row_limit.min(unpaid.len()), paid.len());
             let first_attempt = self.journal.get_state().attempts.len();
             let result = self.pay_round(wallet, &unpaid, row_count, noop_count, next_nonce).await;
-            let (paid, duration) = (self.remove_paid(&mut unpaid, first_attempt), start_time.elapsed());
+            paid.extend(self.remove_paid(&mut unpaid, first_attempt));
+            let paid_count = paid.len() - earlier_paid_count;
             // A double payment may be why the round has failed. If a row has no outcome, the next run checks the round.
             let check_result = match self.journal.get_state().list_unresolved().is_empty() {
                 true => self.later_payments.check_new_blocks(&paid, &unpaid, self.journal).await,
                 false => Ok(()),
             };
-            let contention;
-            (contention, next_nonce) = match (result, check_result) {
+            let RoundReport { contention, end_nonce, checkpoint, duration } = match (result, check_result) {
                 (Err(error), Err(check_error)) => return Err(check_error.context(format!("{error:#}"))),
                 (result, check_result) => check_result.and(result)?,
             };
-            stalled_count = if paid.is_empty() { stalled_count + 1 } else { 0 };
+            next_nonce = end_nonce;
+            if let Some(checkpoint) = checkpoint {
+                self.later_payments.set_checkpoint(checkpoint);
+            }
+            stalled_count = if paid_count == 0 { stalled_count + 1 } else { 0 };
             noop_count = match (previous_contention, contention) {
                 // After one payment of another payer, a second attempt costs no fee.
-                (_, Contention::None) | (Contention::None, _) => 0,
+                (_, Contention::None | Contention::Expired) | (Contention::None | Contention::Expired, _) => {
+                    0
+                }
                 // An occasional payer does not justify sending payments together.
-                _ if noop_count == 0 && 2 * paid.len() >= row_count => 0,
+                _ if noop_count == 0 && 2 * paid_count >= row_count => 0,
                 (_, Contention::Absorbed(count)) => (2 * count).clamp(MIN_NOOP_COUNT, MAX_NOOP_COUNT),
                 (_, Contention::Superseded) => (2 * noop_count).clamp(MIN_NOOP_COUNT, MAX_NOOP_COUNT),
             };
             previous_contention = contention;
-            let affordable_count = paid.len() as f64 * ROUND_DURATION.div_duration_f64(duration);
+            let affordable_count = paid_count as f64 * ROUND_DURATION.div_duration_f64(duration);
             row_limit = (affordable_count as usize).clamp(min_row_count, MAX_ROUND_ROWS);
         }
         self.progress.finish_and_clear();
@@ -196,7 +221,7 @@ impl Rounds<'_> {
     }
 
     /// Signs, journals and sends the first `row_count` of the `unpaid` rows. If this succeeds, each of them is proven to
-    /// be paid or can never apply. Also returns the nonce after the round.
+    /// be paid or can never apply.
     async fn pay_round(
         &mut self,
         wallet: &Wallet,
@@ -204,49 +229,61 @@ impl Rounds<'_> {
         row_count: usize,
         noop_count: usize,
         searched_nonce: u64,
-    ) -> anyhow::Result<(Contention, u64)> {
+    ) -> anyhow::Result<RoundReport> {
         let mut instructions = vec![Instruction::Noop; noop_count];
         instructions.extend(build_round(&unpaid[..row_count], self.uses_batches, wallet));
         let payment_counts =
             Vec::from_iter(instructions[noop_count..].iter().map(|item| item.get_payments().len()));
         let transactions = wallet.sign_batch(instructions).await?;
-        let first_nonce = transactions[0].envelope.nonce;
+        let (first_nonce, start_time) = (transactions[0].envelope.nonce, Instant::now());
         let end_nonce = first_nonce + transactions.len() as u64;
-        let first_index = match noop_count {
-            0 => (first_nonce == searched_nonce).then_some(0),
+        let build_report = |contention, checkpoint| RoundReport {
+            contention,
+            end_nonce,
+            checkpoint,
+            duration: start_time.elapsed(),
+        };
+        let (first_index, mut applied_count) = match noop_count {
+            0 => ((first_nonce == searched_nonce).then_some(0), 0),
             _ => {
-                self.reserve_nonces(wallet, &transactions[..noop_count / NOOPS_PER_RESERVATION], unpaid)
-                    .await?
+                let noops = &transactions[..noop_count / NOOPS_PER_RESERVATION];
+                let results = self.send_transactions(wallet, noops).await?;
+                (self.check_reservations(wallet, noops, &results, unpaid).await?, count_applied(&results))
             }
         };
         let Some(first_index) = first_index.filter(|index| *index < transactions.len()) else {
-            return Ok((Contention::Superseded, end_nonce));
+            return Ok(build_report(Contention::Superseded, None));
         };
         let first_attempt = self.journal.get_state().attempts.len();
         self.record_payments(&transactions[noop_count..], &payment_counts, unpaid)?;
-        let results = match noop_count {
+        let mut results = match noop_count {
             0 => self.send_sequentially(wallet, &transactions, &payment_counts, &unpaid[..row_count]).await?,
-            _ => {
-                let unconsumed = &transactions[first_index.min(noop_count)..];
-                self.send_transactions(wallet, unconsumed)
-                    .await?
-                    .split_off(noop_count.saturating_sub(first_index))
-            }
+            _ => self.send_transactions(wallet, &transactions[first_index.min(noop_count)..]).await?,
         };
-        self.record_results(wallet, results, first_attempt).await?;
+        applied_count += count_applied(&results);
+        results.drain(..noop_count.saturating_sub(first_index));
+        let last_record = results.last().and_then(|(outcome, _)| outcome.get_applied());
+        let checkpoint = last_record
+            .filter(|_| applied_count == transactions.len())
+            .map(|record| Checkpoint { end_height: record.height, slot: record.slot, nonce: end_nonce });
+        let is_superseded = results.iter().any(|(outcome, _)| *outcome == Outcome::Superseded);
+        self.record_results(wallet, results, first_attempt, noop_count == 0).await?;
         let attempts = &self.journal.get_state().attempts[first_attempt..];
-        let contention = if !attempts.iter().all(Attempt::may_have_applied) {
-            Contention::Superseded
-        } else if noop_count > 0 {
-            Contention::Absorbed(first_index)
-        } else {
+        let contention = if checkpoint.is_some() {
             Contention::None
+        } else if noop_count > 0 && attempts.iter().all(Attempt::may_have_applied) {
+            Contention::Absorbed(first_index)
+        } else if noop_count > 0 || is_superseded {
+            Contention::Superseded
+        } else {
+            Contention::Expired
         };
-        Ok((contention, end_nonce))
+        Ok(build_report(contention, checkpoint))
     }
 
-    /// Sends each of `transactions`, which pay the `unsent` rows, once the preceding nonce is consumed by a transaction
-    /// that paid none of the remaining rows. Returns the results of those that were sent.
+    /// Sends each of `transactions`, which pay the `unsent` rows, once the preceding nonces are consumed by transactions
+    /// that paid none of the remaining rows. Returns the results of those that were sent, and journals the end of the
+    /// others, which need no `noop`.
     async fn send_sequentially(
         &mut self,
         wallet: &Wallet,
@@ -254,52 +291,63 @@ impl Rounds<'_> {
         payment_counts: &[usize],
         mut unsent: &[Transfer<'_>],
     ) -> anyhow::Result<Vec<(Outcome, Option<Resolution>)>> {
-        let mut results = Vec::new();
+        let (mut results, mut unsent_endings) = (Vec::new(), Vec::new());
+        let mut next_nonce = Some(transactions[0].envelope.nonce);
         for (transaction, payment_count) in transactions.iter().zip(payment_counts) {
-            results.extend(self.send_transactions(wallet, std::slice::from_ref(transaction)).await?);
+            let nonce = transaction.envelope.nonce;
             unsent = &unsent[(*payment_count).max(1)..];
-            let may_continue = match &results[..] {
-                // Only an applied transaction reserves nonces.
-                [(outcome, _)] => outcome.get_applied().is_some(),
-                [.., (Outcome::Executed(_), _)] => true,
-                // A payer that consumes consecutive nonces would also consume the next one during a search.
-                [.., (Outcome::Executed(_), _), (Outcome::Superseded, _)] if !unsent.is_empty() => {
-                    self.verify_unpaid(transaction, unsent).await.is_ok()
-                }
-                _ => false,
-            };
-            if !may_continue {
-                break;
+            if next_nonce != Some(nonce) {
+                unsent_endings.push((transaction.id, None));
+                continue;
             }
+            results.extend(self.send_transactions(wallet, std::slice::from_ref(transaction)).await?);
+            next_nonce = match &results[..] {
+                _ if unsent.is_empty() => None,
+                // Only an applied transaction reserves nonces.
+                [(outcome, _)] => outcome.get_applied().map(|_| nonce + 1),
+                [.., (Outcome::Executed(_), _)] => Some(nonce + 1),
+                [.., (Outcome::Superseded, _)] => self.find_searched_nonce(wallet, nonce, unsent).await.ok(),
+                _ => None,
+            };
+            if next_nonce.is_some() {
+                let slot = wallet.get_client().estimate_slot_after(EXPIRY_MARGIN).await;
+                next_nonce =
+                    next_nonce.filter(|_| slot.is_ok_and(|slot| slot < transaction.envelope.expiry_slot));
+            }
+        }
+        if !unsent_endings.is_empty() {
+            self.journal.record_resolutions(&unsent_endings)?;
         }
         Ok(results)
     }
 
-    /// Proves that no payment up to the one that consumed the nonce of `superseded` matches one of the `unsent` rows.
-    async fn verify_unpaid(
+    /// Returns the wallet's next nonce, and proves that no payment before it matches one of the `unsent` rows.
+    async fn find_searched_nonce(
         &self,
-        superseded: &SignedTransaction,
+        wallet: &Wallet,
+        superseded_nonce: u64,
         unsent: &[Transfer<'_>],
-    ) -> anyhow::Result<()> {
-        let (client, Envelope { wallet, nonce, .. }) = (self.sender.get_client(), superseded.envelope);
+    ) -> anyhow::Result<u64> {
+        let (client, options) = (wallet.get_client(), ReadOptions::CONFIRMED);
+        let next_nonce = wallet.refresh_nonce(options).await?.value.max(superseded_nonce + 1);
         let slot =
-            client.get_verified_nonce_receipt(wallet, nonce, ReadOptions::CONFIRMED).await?.context.slot;
+            client.get_verified_nonce_receipt(wallet.get_id(), next_nonce - 1, options).await?.context.slot;
         let has_match =
             self.later_payments.has_match_in_round(unsent, self.journal.get_state(), slot).await?;
         ensure!(!has_match, "a payment up to slot {slot} matches an unsent row");
-        Ok(())
+        Ok(next_nonce)
     }
 
-    /// Sends the first `noops` of a round, and checks the `unpaid` rows against all that precedes their reservation.
+    /// Checks the `unpaid` rows against all that precedes the reservation of a round's first `noops`, which have `results`.
     /// Returns the index of the round's first unconsumed nonce, or `None` if another payout may use its nonces.
-    async fn reserve_nonces(
-        &mut self,
+    async fn check_reservations(
+        &self,
         wallet: &Wallet,
         noops: &[SignedTransaction],
+        results: &[(Outcome, Option<Resolution>)],
         unpaid: &[Transfer<'_>],
     ) -> anyhow::Result<Option<usize>> {
-        let results = self.send_transactions(wallet, noops).await?;
-        for (noop, (outcome, _)) in noops.iter().zip(&results) {
+        for (noop, (outcome, _)) in noops.iter().zip(results) {
             let Some(record) = outcome.get_applied() else {
                 ensure!(
                     *outcome == Outcome::Superseded,
@@ -369,12 +417,14 @@ impl Rounds<'_> {
     }
 
     /// Journals how each payment of a round ended. Fails if one is unpaid for another cause than a consumed nonce,
-    /// because later rows would fail for the same cause, and each failure costs a fee.
+    /// because later rows would fail for the same cause, and each failure costs a fee. If the round `is_sequential`, its
+    /// earlier payments may have used up the lifetime of an expired one.
     async fn record_results(
         &mut self,
         wallet: &Wallet,
         results: Vec<(Outcome, Option<Resolution>)>,
         first_attempt: usize,
+        is_sequential: bool,
     ) -> anyhow::Result<()> {
         let (mut applied, mut others) = (Vec::new(), Vec::new());
         for (outcome, resolution) in results {
@@ -384,11 +434,20 @@ impl Rounds<'_> {
             }
         }
         self.journal.record_resolutions(&applied)?;
-        let failure = others.iter().find(|outcome| **outcome != Outcome::Superseded);
+        let is_late = is_sequential && !applied.is_empty() && others.last() == Some(&Outcome::Expired);
+        let failure = others[..others.len() - usize::from(is_late)]
+            .iter()
+            .find(|outcome| **outcome != Outcome::Superseded);
         if let Some(outcome) = failure.or(others.first()) {
             let result =
                 self.journal.resolve_transactions(wallet, Action::Cancel, Commitment::Confirmed).await;
-            result.with_context(|| format!("cannot prove that a payment is {outcome}"))?;
+            let resolutions = result.with_context(|| format!("cannot prove that a payment is {outcome}"))?;
+            // A `noop` has consumed the nonce of the expired payment.
+            if let Some((_, Some(Resolution::Superseded(proven)))) = resolutions.last().filter(|_| is_late)
+                && let (Code::Applied, [EventInfo::Fee(fee)]) = (proven.value.code, &proven.value.events[..])
+            {
+                self.totals.fees += i128::from(fee.amount);
+            }
         }
         if let Some(outcome) = failure {
             bail!("a payment did not apply: {outcome}");

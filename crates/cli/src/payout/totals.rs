@@ -187,7 +187,13 @@ fn find_sum_lines(rows: &[&RowShape]) -> Vec<u64> {
     lines
 }
 
+/// Rounds up an amount that ends as the prices 49.99 and 19.95 do.
+fn round_price(amount: u128) -> u128 {
+    if matches!(amount % 100, 90 | 95 | 99) { amount.next_multiple_of(100) } else { amount }
+}
+
 /// Lists the lines of `rows`, which have one asset, with an improbable sum of the rows that directly precede them.
+/// Prices, and the shares of a round amount, have such sums more often than their divisor suggests.
 fn find_inner_sum_lines(rows: &[&RowShape]) -> Vec<u64> {
     let (mut lines, mut start_indexes, mut sum) = (Vec::new(), HashMap::new(), 0u128);
     for (index, row) in rows.iter().enumerate() {
@@ -195,7 +201,11 @@ fn find_inner_sum_lines(rows: &[&RowShape]) -> Vec<u64> {
             && ends_with_sum(&rows[start..=index], row.amount)
         {
             let (terms, min_multiple) = (&rows[start..index], MIN_MEAN_MULTIPLE_PER_ROW * rows.len() as u128);
-            let is_improbable = row.amount / terms.len() as u128 >= min_multiple * compute_divisor(terms);
+            let price_divisor =
+                terms.iter().fold(0, |divisor, term| compute_gcd(divisor, round_price(term.amount)));
+            let divisor = compute_divisor(terms).max(price_divisor);
+            let is_improbable =
+                row.amount / terms.len() as u128 >= min_multiple * divisor && !is_round_amount(row.amount);
             lines.extend(is_improbable.then_some(row.line));
         }
         start_indexes.insert(sum, index);
@@ -343,6 +353,8 @@ mod tests {
             "A,7,125000;B,8,125000;C,9,250000;D,6,700",
             "Invoice 1,7,10;Invoice 2,8,20;Invoice 3,9,30",
             "D,6,700;A,7,120000;B,8,130000;C,9,250000;E,5,900",
+            "D,6,55510;A,7,4999;B,8,5000;C,9,9999;E,5,70035",
+            "D,6,55510;A,7,33333;B,8,33333;C,9,33334;Rent,4,100000;E,5,70035",
             "A,7,1;B 1,8,5;B 2,8,6",
             "Total,7,10;Total,8,10;Total,9,20",
         ] {

@@ -4,6 +4,7 @@ use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use mesa_types::{AccountId, Instruction, Reference};
 use serde_json::{Value, json};
 
 use crate::proxy::{Alteration, Faults, Proxy};
@@ -166,6 +167,24 @@ fn expired_transfer_resolves_as_its_repetition_on_another_machine() {
         let id = shell.run_json(&format!("{command} --state-dir other"))["id"].take();
         let report = shell.run_json("resolve --key alice")[0].take();
         assert_eq!([&report["status"], &report["receipt"]["id"]], [&json!(expected), &id]);
+    }
+}
+
+#[test]
+fn expired_capture_resolves_only_as_a_capture_with_its_reference_or_none() {
+    for (reference, expected) in [("HOTEL", "applied"), ("", "applied"), ("MINIBAR", "superseded")] {
+        let shell = Shell::start(1);
+        shell.run_text(
+            "hold place --key bob --to alice --amount 100 --asset EUR --reference HOTEL --expires-in 1h",
+        );
+        interrupt_expired(&shell, "hold capture --key alice --from bob --id 0 --amount 40 --keep-remainder");
+        let (runtime, wallet) = crate::payouts::other_payers::open_wallet(&shell);
+        let (from, to) = (AccountId(7), AccountId(4));
+        let reference = Reference::try_from_iter(reference.bytes()).unwrap();
+        let capture = Instruction::CaptureHoldPart { from, to, hold_id: 0, amount: 4000, reference };
+        let outcome = runtime.block_on(wallet.execute_instruction(capture, mesa_api::Commitment::Confirmed));
+        assert!(outcome.unwrap().get_applied().is_some());
+        assert_eq!(shell.run_json("resolve --key alice")[0]["status"], expected);
     }
 }
 

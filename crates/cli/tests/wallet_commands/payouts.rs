@@ -6,7 +6,7 @@ mod holds;
 mod later_payments;
 mod model;
 mod omissions;
-mod other_payers;
+pub mod other_payers;
 mod payment_ids;
 mod reservations;
 

@@ -166,8 +166,20 @@ fn a_refused_export_stores_no_cursor() {
 
 #[test]
 fn an_export_appends_to_an_output_that_it_may_not_read() {
+    check_unreadable_output("logs/rows");
+}
+
+#[test]
+fn an_export_appends_to_an_output_in_a_directory_that_it_may_not_search() {
+    check_unreadable_output("logs");
+}
+
+/// Exports to `logs/rows`, while `restricted_name` is only writable.
+fn check_unreadable_output(restricted_name: &str) {
     let shell = Shell::start(1);
-    let (path, mut output) = (shell.directory.path().join("rows"), open_rows(&shell));
+    std::fs::create_dir(shell.directory.path().join("logs")).unwrap();
+    std::os::unix::fs::symlink("logs/rows", shell.directory.path().join("rows")).unwrap();
+    let (path, mut output) = (shell.directory.path().join(restricted_name), open_rows(&shell));
     let set_mode = |mode| std::fs::set_permissions(&path, Permissions::from_mode(mode)).unwrap();
     let run_export = || {
         let (export, mut command) = (shell.build_command(EXPORT), Command::new("setpriv"));
@@ -180,7 +192,7 @@ fn an_export_appends_to_an_output_that_it_may_not_read() {
         set_mode(0o200);
         let result =
             command.envs(export.get_envs().filter_map(|(name, value)| Some((name, value?)))).output();
-        set_mode(0o600);
+        set_mode(0o700);
         String::from_utf8(result.unwrap().stderr).unwrap()
     };
     for _ in 0..2 {

@@ -50,6 +50,11 @@ fn get_identity(metadata: &std::fs::Metadata) -> (u64, u64) {
     (metadata.dev(), metadata.ino())
 }
 
+/// Returns the current path of `file`, even if this user may not search its directory.
+fn read_file_path(file: &File) -> std::io::Result<PathBuf> {
+    std::fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))
+}
+
 /// Returns the length of `output` without what an interrupted write leaves above `committed_bytes`: a part of a row, or
 /// the zeros of a power loss and all that follows them, none of which was durable.
 fn find_intact_length(output: &File, committed_bytes: u64) -> std::io::Result<u64> {
@@ -83,7 +88,7 @@ impl CursorFile {
             "the standard error is the output too; redirect it elsewhere, and remove this message from the output"
         );
         output.try_lock().context("another export is writing to the output")?;
-        let output_path = std::fs::canonicalize(format!("/proc/self/fd/{}", output.as_raw_fd()))?;
+        let output_path = read_file_path(output).context("cannot read the output's path")?;
         let reader = match File::open(&output_path) {
             Err(error) if error.kind() == std::io::ErrorKind::PermissionDenied => None,
             reader => Some(reader.with_context(|| format!("cannot read {}", output_path.display()))?),
@@ -181,8 +186,12 @@ impl CursorFile {
     /// Fails unless the output still has its name, and only this export has changed its length.
     fn check_output(&self) -> anyhow::Result<()> {
         let metadata = self.output.metadata()?;
-        let is_named = std::fs::metadata(&self.output_path)
-            .is_ok_and(|named| get_identity(&named) == get_identity(&metadata));
+        let is_named = match std::fs::metadata(&self.output_path) {
+            Err(error) if error.kind() == std::io::ErrorKind::PermissionDenied => {
+                read_file_path(&self.output)? == self.output_path
+            }
+            named => named.is_ok_and(|named| get_identity(&named) == get_identity(&metadata)),
+        };
         ensure!(is_named && metadata.len() >= self.total_bytes, self.describe_replacement());
         if metadata.len() > self.total_bytes { self.report_foreign_bytes() } else { Ok(()) }
     }

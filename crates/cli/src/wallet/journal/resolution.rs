@@ -72,6 +72,16 @@ pub(super) fn clear_generated_fields(mut instruction: Instruction) -> Instructio
     instruction
 }
 
+/// Returns the reference of a capture, unless it is empty.
+fn get_capture_reference(instruction: &Instruction) -> Option<&[u8]> {
+    match instruction {
+        Instruction::CaptureHoldPart { .. } | Instruction::CaptureHoldWithReference { .. } => {
+            instruction.iter_references().find(|reference| !reference.is_empty())
+        }
+        _ => None,
+    }
+}
+
 /// Returns the instruction of `transaction` without its generated fields.
 fn decode_terms(transaction: &SignedTransaction) -> anyhow::Result<Instruction> {
     Ok(clear_generated_fields(Transaction::decode(&transaction.bytes)?.body.instruction))
@@ -122,7 +132,14 @@ impl JournalState {
         let Ok(Transaction { body, .. }) = Transaction::decode(&record.transaction.0) else {
             return Ok(None);
         };
-        let (instruction, terms) = (clear_generated_fields(body.instruction), decode_terms(transaction)?);
+        let own_instruction = Transaction::decode(&transaction.bytes)?.body.instruction;
+        // A repeated capture has its hold's reference or none.
+        let references =
+            get_capture_reference(&own_instruction).zip(get_capture_reference(&body.instruction));
+        if references.is_some_and(|(own, other)| own != other) {
+            return Ok(None);
+        }
+        let [instruction, terms] = [body.instruction, own_instruction].map(clear_generated_fields);
         for index in 0..instruction.get_payments().len() {
             if extract_transfer(&instruction, index).as_ref() == Some(&terms)
                 && superseding.get_payment_code(index)? == Code::Applied

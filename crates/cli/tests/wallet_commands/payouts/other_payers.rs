@@ -27,7 +27,7 @@ fn build_transfer(to: AccountId, euros: u64, reference: &str) -> Instruction {
     Instruction::Transfer { leg: Leg { from: AccountId(4), to, amount: 100 * euros }, reference }
 }
 
-pub(super) fn open_wallet(shell: &Shell) -> (Runtime, Wallet) {
+pub fn open_wallet(shell: &Shell) -> (Runtime, Wallet) {
     let (runtime, key) =
         (Runtime::new().unwrap(), shell.cluster.get_directory().read_wallet("alice").unwrap().key);
     let wallet = runtime.block_on(async {
@@ -168,6 +168,88 @@ fn unrelated_transfer_that_supersedes_a_row_costs_no_noop() {
     shell.run_text(&format!("payout pay.csv --key alice --single-transfers --rpc {}", proxy.address));
     assert_eq!(shell.read_balance("bob", "EUR"), "1000621.00");
     assert_eq!(shell.run_json("wallet show alice")["nonce"], 4);
+}
+
+/// Runs a payout of single transfers, whose row `n` pays bob `n` EUR without a reference, beside a payer that sends each
+/// of `instructions` with its nonce. Returns the error.
+fn run_single_transfers(
+    shell: &Shell,
+    row_count: u64,
+    instructions: &[(u64, Instruction)],
+) -> (String, Proxy) {
+    let (runtime, wallet) = open_wallet(shell);
+    let transactions = Vec::from_iter(instructions.iter().flat_map(|(nonce, instruction)| {
+        wallet.observe_chain_nonce(*nonce);
+        runtime.block_on(wallet.sign_instructions(vec![instruction.clone()])).unwrap()
+    }));
+    let proxy = start_other_payer(shell, &transactions);
+    write_ascending_rows(shell, row_count);
+    let command = format!("payout pay.csv --key alice --single-transfers --rpc {}", proxy.address);
+    let output = shell.build_command(&command).output().unwrap();
+    let error = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.success(), error.is_empty(), "{error}");
+    (error, proxy)
+}
+
+fn write_ascending_rows(shell: &Shell, row_count: u64) {
+    let rows = Vec::from_iter((1..=row_count).map(|amount| format!("2,{amount},EUR,")));
+    write_list(shell, "pay.csv", &Vec::from_iter(rows.iter().map(String::as_str)));
+}
+
+#[test]
+fn repetition_of_a_row_of_an_earlier_round_is_reported() {
+    let (error, _) = run_single_transfers(&Shell::start(1), 19, &[(17, build_transfer(BOB_EUR, 1, ""))]);
+    assert!(error.contains("May be paid twice: line 2:"), "{error}");
+}
+
+#[test]
+fn consecutive_supersessions_cost_no_noop() {
+    let shell = Shell::start(1);
+    assert_eq!(run_single_transfers(&shell, 5, &[(1, Instruction::Noop), (2, Instruction::Noop)]).0, "");
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000015.00");
+    assert_eq!(shell.run_json("wallet show alice")["nonce"], 7);
+}
+
+#[test]
+fn round_without_another_payer_restores_sequential_sending() {
+    let shell = Shell::start(1);
+    // The third round has 8 noops and 16 rows, so the fourth begins with nonce 26.
+    let instructions =
+        [(0, Instruction::Noop), (1, Instruction::Noop), (28, build_transfer(BOB_EUR, 20, ""))];
+    let (error, _) = run_single_transfers(&shell, 20, &instructions);
+    assert!(error.contains("match 1 of the 2 unpaid rows"), "{error}");
+}
+
+#[test]
+fn search_after_a_supersession_omits_the_blocks_of_earlier_rounds() {
+    let shell = Shell::start(1);
+    let (error, proxy) = run_single_transfers(&shell, 19, &[(17, Instruction::Noop)]);
+    assert_eq!(error, "");
+    let searches =
+        proxy.list_parameters("getHistory").into_iter().filter(|request| request["oldestFirst"] == true);
+    let mut heights = Vec::from_iter(searches.filter_map(|request| request["minHeight"].as_u64()));
+    heights.retain(|height| *height > 1);
+    heights.dedup();
+    assert!(heights[1..].iter().min() > heights.first(), "{heights:?}");
+}
+
+#[test]
+fn round_that_outlasts_its_expiry_is_continued() {
+    let shell = Shell::start(1);
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    let delay_submission = |_: &str, request: &mut Value| {
+        if request["method"] == "submitAndWait" {
+            std::thread::sleep(Duration::from_secs(3));
+        }
+        None
+    };
+    proxy.set_faults(Faults { intercept_request: Some(delay_submission), ..Faults::default() });
+    write_ascending_rows(&shell, 11);
+    let summary =
+        shell.run_json(&format!("payout pay.csv --key alice --single-transfers --rpc {}", proxy.address));
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000066.00");
+    let nonce = shell.run_json("wallet show alice")["nonce"].take();
+    assert_eq!(summary["fees"], format!("0.{nonce} USD"));
 }
 
 #[test]
