@@ -8,9 +8,11 @@
 
 **Fix.** Each read first derives the block's result hash from the next checkpoint, local block or entry of `trusted_results`, through the parent hashes of the stored results. The header and the receipt must yield it. Derived checkpoints are kept, and 16 MiB of hashes are cached.
 
-**Rejected.** The confirmation in a block's head costs no read, but retired keys can sign any. Reading only the blocks' heads takes up to 4,096 requests for one record, and 128 on average once every checkpoint is known. So writers also store the results as compact `results/` objects, and add those of the volumes of 0.4.0 in the background. The objects are only a hint: a reader falls back to the heads.
+**Rejected.** The confirmation in a block's head costs no read, but retired keys can sign any. That of the current set [could serve](lost-blocks-hide-intact-ones.md). Reading only the blocks' heads takes up to 4,096 requests for one record, and 128 on average once every checkpoint is known. So writers also store the results as compact `results/` objects, and add those of the volumes of 0.4.0 in the background. The objects are only a hint: a reader falls back to the heads.
 
-**Cost.** 128 bytes per block in the store. The first read among 256 blocks takes one listing and up to 512 KiB, and 32 KiB later. A starting writer lists one prefix per 4,096 blocks. Where a block and its copy of the result are both lost, the blocks down to the previous checkpoint are unavailable too. Without checkpoints, one read links at most 262,144 blocks and then fails, and the next one continues. No latency was measured.
+**Cost.** 128 bytes per block in the store. The first read among 256 blocks takes one listing and up to 512 KiB, and 32 KiB later. A starting writer lists one prefix per 4,096 blocks. Where a block and its copy of the result are both lost, the blocks down to the previous checkpoint are unavailable too. Without checkpoints, one read links at most 262,144 blocks and then fails, and the next one continues.
+
+A model tester measured an S3 store without `results/`, with 20 ms per request and one page per block, on a loaded host. A new gateway's first `mesa transaction` took 3,239 requests and 8.2 s, against 3 and 0.1 s before the fix. Its first `getHistory` took 4,054 and 12.5 s, against 96 and 0.8 s. With `results/`, they took 2 and 90 requests. A store that no upgraded writer opens, as that of an ended chain, keeps this cost.
 
 **Not fixable here.** No result hash covers the index, so only reading every block would show that a search is complete. Likewise, only the whole payload covers a record's signatures.
 

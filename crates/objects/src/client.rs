@@ -12,7 +12,7 @@ use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
 use tokio::runtime::{Handle, Runtime};
 
 /// For a page, which a client waits for.
-const RANGE_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const RANGE_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// Bounds the threads that a hung file system can occupy.
 const MAX_BLOCKING_THREADS: usize = 64;

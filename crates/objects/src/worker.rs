@@ -18,10 +18,10 @@ use mesa_types::ChainId;
 use parking_lot::Mutex;
 
 use crate::HistoryStoreOptions;
-use crate::client::REQUEST_TIMEOUT;
+use crate::client::{RANGE_TIMEOUT, REQUEST_TIMEOUT};
 
-/// The worker applies the timeouts of the requests. This one covers a worker that is paused.
-const REPLY_TIMEOUT: Duration = REQUEST_TIMEOUT.saturating_add(Duration::from_secs(5));
+/// The worker applies the timeouts of the requests. The node waits this much longer, which covers a worker that is paused.
+const REPLY_MARGIN: Duration = Duration::from_secs(5);
 /// The kinds that callers distinguish. The first stands for all others.
 const ERROR_KINDS: [ErrorKind; 5] = [
     ErrorKind::Other,
@@ -136,7 +136,9 @@ impl WorkerClient {
         let describe_failure = |reason: &dyn std::fmt::Display| {
             io::Error::new(ErrorKind::BrokenPipe, format!("the store's worker process has failed: {reason}"))
         };
-        let mut guard = self.connection.try_lock_for(REPLY_TIMEOUT).ok_or(ErrorKind::TimedOut)?;
+        let is_range_read = matches!(request, Request::Read(Some(_)));
+        let timeout = REPLY_MARGIN + if is_range_read { RANGE_TIMEOUT } else { REQUEST_TIMEOUT };
+        let mut guard = self.connection.try_lock_for(timeout).ok_or(ErrorKind::TimedOut)?;
         let started = guard.take().map_or_else(|| self.start_worker(), Ok);
         let mut connection = started.map_err(|error| describe_failure(&error))?;
         let ((sender, receiver), id, waiters) =
@@ -147,7 +149,7 @@ impl WorkerClient {
             .map_err(|error| describe_failure(&error))?;
         *guard = Some(connection);
         drop(guard);
-        let reply = receiver.recv_timeout(REPLY_TIMEOUT);
+        let reply = receiver.recv_timeout(timeout);
         waiters.lock().remove(&id);
         let reply = reply.map_err(|error| describe_failure(&error))?;
         reply.map_err(|(index, message)| io::Error::new(ERROR_KINDS[usize::from(index)], message))
@@ -169,5 +171,43 @@ impl ObjectStore for WorkerClient {
 
     fn remove_objects(&self, prefix: &str) -> io::Result<()> {
         self.run_request(prefix, Request::Remove).map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+    use std::time::Instant;
+
+    use super::*;
+
+    /// The worker never replies, and ends with its input.
+    fn build_unresponsive_command() -> io::Result<Command> {
+        let mut command = Command::new("sh");
+        command.args(["-c", "while read -r line; do :; done"]);
+        Ok(command)
+    }
+
+    fn build_client(build_command: CommandBuilder) -> WorkerClient {
+        WorkerClient::new(build_command, (String::new(), false, ChainId([0; 32])))
+    }
+
+    #[test]
+    fn a_range_read_of_an_unresponsive_worker_has_the_shorter_timeout() {
+        let (client, start_time) = (build_client(build_unresponsive_command), Instant::now());
+        assert_eq!(client.read_object("object", Some(0..1)).unwrap_err().kind(), ErrorKind::BrokenPipe);
+        assert!(start_time.elapsed() < REQUEST_TIMEOUT);
+    }
+
+    #[test]
+    #[should_panic(expected = "the unresponsive worker was not replaced")]
+    fn known_issue_an_unresponsive_store_worker_is_not_replaced() {
+        static START_COUNT: AtomicUsize = AtomicUsize::new(0);
+        let client = build_client(|| {
+            START_COUNT.fetch_add(1, Ordering::Relaxed);
+            build_unresponsive_command()
+        });
+        (0..2).for_each(|_| _ = client.read_object("object", Some(0..1)).unwrap_err());
+        assert!(START_COUNT.load(Ordering::Relaxed) > 1, "the unresponsive worker was not replaced");
     }
 }

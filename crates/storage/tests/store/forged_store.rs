@@ -11,6 +11,7 @@ use crate::memory_objects::MemoryObjects;
 
 /// It follows a catalog's magic number, version, chain id and number.
 const LAST_RESULT_HASH_OFFSET: usize = 52;
+const SEGMENT_COUNT_OFFSET: usize = LAST_RESULT_HASH_OFFSET + 32;
 
 fn seal_blocks(model: &ChainModel, volume_blocks: u64, last_height: u64) -> Arc<MemoryObjects> {
     let objects = MemoryObjects::new(0);
@@ -19,13 +20,18 @@ fn seal_blocks(model: &ChainModel, volume_blocks: u64, last_height: u64) -> Arc<
     objects
 }
 
-fn replace_last_result_hash(objects: &MemoryObjects, hash: Hash) {
+/// Applies `change` to the newest catalog, and updates its checksum.
+fn change_catalog(objects: &MemoryObjects, change: impl FnOnce(&mut Vec<u8>)) {
     let name = objects.list_objects("catalogs").pop().unwrap();
     let objects = &mut objects.0.lock().objects;
     let mut bytes = objects[&name][..objects[&name].len() - 4].to_vec();
-    bytes[LAST_RESULT_HASH_OFFSET..][..32].copy_from_slice(&hash.0);
+    change(&mut bytes);
     bytes.extend(crc_fast::crc32_iscsi(&bytes).to_le_bytes());
     objects.insert(name, bytes.into());
+}
+
+fn replace_last_result_hash(objects: &MemoryObjects, hash: Hash) {
+    change_catalog(objects, |bytes| bytes[LAST_RESULT_HASH_OFFSET..][..32].copy_from_slice(&hash.0));
 }
 
 fn is_unavailable<T>(result: &Result<T>) -> bool {
@@ -108,4 +114,54 @@ fn a_writer_adds_the_result_copies_that_spare_a_reader_one_read_per_block() {
     let writer = SteppedNode::start(&model, 8_400, config);
     writer.stepped.run_sealing().and_then(|()| writer.stepped.complete_result_copies()).unwrap();
     assert!(count_first_reads() < 40);
+}
+
+#[test]
+fn a_repeated_segment_lists_no_record_twice() {
+    let model = ChainModel::new(30, 6);
+    let objects = seal_blocks(&model, 20, 20);
+    let list_records = |is_descending| {
+        let reader = SteppedNode::start_reader(&model, &objects, 20);
+        reader.stepped.run_sealing().unwrap();
+        let (level, heights) = (ReadLevel::Finalized, 1..=20);
+        let request = PageRequest { level, heights, cursor: None, is_descending, limit: 1_000 };
+        reader.stepped.store.list_by_account(AccountId(0), &request).map(|page| page.records.len())
+    };
+    assert!(list_records(false).unwrap() > 0);
+    change_catalog(&objects, |bytes| {
+        bytes[SEGMENT_COUNT_OFFSET] *= 2;
+        bytes.extend_from_within(SEGMENT_COUNT_OFFSET + 4..);
+    });
+    for result in [false, true].map(list_records) {
+        assert!(is_unavailable(&result), "{result:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "which the store cannot prove")]
+fn known_issue_a_validator_prunes_in_favor_of_a_store_without_confirmations() {
+    let (model, objects) = (ChainModel::new(10, 3).with_idle_blocks(5_000), MemoryObjects::new(0));
+    let config =
+        HistoryStoreConfig { page_bytes: 1 << 14, pack_bytes: 1 << 20, ..objects.build_config(1_200) };
+    // The writer's sources have stripped every confirmation.
+    let writer = SteppedNode::start_writer(&model, config.clone());
+    for executed in (1..=4_800).map(|height| model.get_block(height)) {
+        writer.stepped.store.confirm_block(executed.clone()).unwrap();
+        writer.stepped.finalize_block(&executed.block.get_id()).unwrap();
+    }
+    writer.seal_and_merge();
+    let config = StoreConfig {
+        history_store: Some(HistoryStoreConfig { is_writer: false, serves_reads: false, ..config }),
+        history_retention_blocks: Some(1_000),
+        snapshot_interval_blocks: 1_000,
+        ..build_config()
+    };
+    let validator = SteppedNode::start(&model, 0, config);
+    assert!(validator.finalize_to(&model, 4_800).stepped.store.read_confirmation_proof(5).unwrap().is_some());
+    let (_, pruned_height) = validator.prune_history();
+
+    let reader = SteppedNode::start_reader(&model, &objects, 4_800);
+    reader.stepped.run_sealing().unwrap();
+    let proof = reader.stepped.store.read_confirmation_proof(5).unwrap();
+    assert!(pruned_height < 5 || proof.is_some(), "it has pruned block 5, which the store cannot prove");
 }

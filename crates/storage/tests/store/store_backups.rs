@@ -176,3 +176,12 @@ fn a_writer_keeps_the_blocks_that_the_store_has_lost_over_five_seconds_before_th
     writer.stepped.store.prune_history().unwrap();
     assert_eq!(writer.stepped.store.list_history_gaps(), []);
 }
+
+/// Release 0.4.0 writes no `results`. The model has one validator set, which has confirmed block 4,799.
+#[test]
+#[should_panic(expected = "the intact block 4799 is refused")]
+fn known_issue_lost_blocks_make_a_new_gateway_refuse_intact_ones() {
+    let (_, reader) = start_reader_of_incomplete_backup(&["blocks", "results"], &[]);
+    let error = reader.stepped.store.read_block(4_799).err();
+    assert!(error.is_none(), "the intact block 4799 is refused: {error:?}");
+}

@@ -1,6 +1,7 @@
 //! Clients' reads of the store. Every failure is [`crate::StorageError::HistoryUnavailable`], never an absence.
 
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -9,7 +10,7 @@ use super::blocks::{BlockHead, BlockReader};
 use super::catalog::{Catalog, Segment};
 use super::index::{build_entry, find_entries, get_location};
 use super::tree::TreeCursor;
-use crate::error::Result;
+use crate::error::{Result, StorageError};
 use crate::history::height_set::intersect_ranges;
 use crate::history::keys::Query;
 use crate::history::query::describe_gap;
@@ -151,6 +152,14 @@ impl SealedView<'_> {
             }
         }
         locations.truncate(limit);
+        // A writer can repeat a segment or an entry, and no result hash covers either.
+        let is_ordered =
+            |pair: &[ReceiptLocation]| pair[0] != pair[1] && (pair[0] > pair[1]) == is_descending;
+        if let Some(pair) = locations.windows(2).find(|pair| !is_ordered(pair)) {
+            let reason = format!("its index lists {:?} after {:?}", pair[1], pair[0]);
+            self.store.record_failure(&StorageError::from_corruption(Path::new("the history store"), reason));
+            return Err(describe_gap(&(pair[1].height..pair[1].height + 1)));
+        }
         Ok(locations)
     }
 
