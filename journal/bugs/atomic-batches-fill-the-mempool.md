@@ -8,6 +8,6 @@
 
 **Fix.** Validators and gateways admit an entry with a discard cost only while half of the capacity is free, or a quarter if its wallet has no earlier one pending.
 
-**Cost.** While other transactions fill half of the capacity, a wallet can have only one such entry pending, and the rest is `overloaded`.
+**Cost.** While runnable transactions fill half of the capacity, a wallet can have only one such entry pending, and the rest is `overloaded`. Counting blocked ones too was [a bug](blocked-transactions-refuse-orders.md).
 
 **Tests.** `entries_with_a_discard_cost_leave_capacity_to_payments`, `orders_with_a_discard_cost_leave_capacity_to_payments`.

@@ -75,6 +75,7 @@ impl<K: Copy + Eq + Hash> FeeTotals<K> {
 /// The transactions by tag, with the sums of their fees.
 struct PendingEntries {
     by_tag: HashMap<u64, PendingEntry>,
+    runnable_count: usize,
     /// By sequence and fee account.
     sequence_fees: FeeTotals<(SequenceId, AccountId)>,
     /// The sponsored fees by fee account. A sender can keep a transaction blocked for good, so blocked ones do not count.
@@ -97,10 +98,12 @@ impl PendingEntries {
     }
 
     fn set_runnable(&mut self, tag: u64, is_runnable: bool) {
-        if let Some(entry) = self.by_tag.get_mut(&tag)
-            && std::mem::replace(&mut entry.is_runnable, is_runnable) != is_runnable
-            && Transaction::peek_sponsor(&entry.bytes).is_some()
-        {
+        let Some(entry) = self.by_tag.get_mut(&tag).filter(|entry| entry.is_runnable != is_runnable) else {
+            return;
+        };
+        entry.is_runnable = is_runnable;
+        self.runnable_count = if is_runnable { self.runnable_count + 1 } else { self.runnable_count - 1 };
+        if Transaction::peek_sponsor(&entry.bytes).is_some() {
             let Envelope { fee, fee_account, .. } = entry.admission.envelope;
             self.sponsored_fees.update_total(
                 fee_account,
@@ -135,7 +138,8 @@ pub(crate) struct PendingTable {
 impl PendingTable {
     pub fn new(capacity: usize) -> Self {
         let (sequence_fees, sponsored_fees) = (FeeTotals(HashMap::new()), FeeTotals(HashMap::new()));
-        let entries = PendingEntries { by_tag: HashMap::new(), sequence_fees, sponsored_fees };
+        let entries =
+            PendingEntries { by_tag: HashMap::new(), runnable_count: 0, sequence_fees, sponsored_fees };
         Self { entries, sequences: HashMap::new(), confirmed_slot: Slot::GENESIS, capacity }
     }
 
@@ -192,8 +196,9 @@ impl PendingTable {
             count => count.max(self.capacity / 8),
         };
         let occupancy = self.count_transactions();
+        let blocked_count = occupancy - self.entries.runnable_count;
         if occupancy + reserved_count >= self.capacity
-            || !has_discard_capacity(&bytes, nonce == next_nonce, occupancy, self.capacity)
+            || !has_discard_capacity(&bytes, nonce == next_nonce, occupancy, blocked_count, self.capacity)
             || self.entries.by_tag.contains_key(&tag)
         {
             return Err(Refusal::Unavailable(OVERLOADED));
@@ -333,7 +338,7 @@ mod tests {
 
     fn is_table_empty(PendingTable { entries, sequences, .. }: &PendingTable) -> bool {
         let has_no_fee = entries.sequence_fees.0.is_empty() && entries.sponsored_fees.0.is_empty();
-        entries.by_tag.is_empty() && sequences.is_empty() && has_no_fee
+        entries.by_tag.is_empty() && entries.runnable_count == 0 && sequences.is_empty() && has_no_fee
     }
 
     #[test]
@@ -500,23 +505,38 @@ mod tests {
         }
     }
 
+    /// Offers `nonce_count` atomic batches with a discard cost for each of `wallets`.
+    fn insert_orders(table: &mut PendingTable, wallets: std::ops::Range<u32>, nonce_count: u64) {
+        let cancellation = Instruction::ReplaceQuotes { market: MarketId(0), quotes: ShortList::default() };
+        let batch = Instruction::build_atomic_batch([cancellation]).unwrap();
+        for (wallet, nonce) in wallets.flat_map(|wallet| (0..nonce_count).map(move |nonce| (wallet, nonce))) {
+            let admission = build_admission(wallet, nonce);
+            let body = TransactionBody::new(admission.envelope, ShortList::default(), batch.clone());
+            let (_, bytes) = body.encode_signed(&ChainId([0; 32]), |_, _| Authorization {
+                public_key: PublicKey::ZERO,
+                signature: Signature([0; 64]),
+            });
+            table.insert_transaction(admission, bytes.into(), SENDER, Slot(1)).ok();
+        }
+    }
+
+    #[test]
+    fn blocked_transactions_leave_capacity_to_orders_with_a_discard_cost() {
+        let mut table = PendingTable::new(8_192);
+        for wallet in 0..4_096 {
+            table.insert_transaction(build_admission(wallet, 1), Bytes::new(), SENDER, Slot(1)).unwrap();
+        }
+        for (wallets, expected_count) in [(5_000..5_001, 4_096 + 20), (6_000..9_000, 6_144)] {
+            insert_orders(&mut table, wallets, 20);
+            assert_eq!(table.count_transactions(), expected_count);
+        }
+    }
+
     #[test]
     fn orders_with_a_discard_cost_leave_capacity_to_payments() {
         let mut table = PendingTable::new(8_192);
-        let cancellation = Instruction::ReplaceQuotes { market: MarketId(0), quotes: ShortList::default() };
-        let batch = Instruction::build_atomic_batch([cancellation]).unwrap();
         for (wallets, nonce_count, expected_count) in [(0..1_100, 4, 4_096 + 76), (2_000..9_000, 1, 6_144)] {
-            for (wallet, nonce) in
-                wallets.flat_map(|wallet| (0..nonce_count).map(move |nonce| (wallet, nonce)))
-            {
-                let admission = build_admission(wallet, nonce);
-                let body = TransactionBody::new(admission.envelope, ShortList::default(), batch.clone());
-                let (_, bytes) = body.encode_signed(&ChainId([0; 32]), |_, _| Authorization {
-                    public_key: PublicKey::ZERO,
-                    signature: Signature([0; 64]),
-                });
-                table.insert_transaction(admission, bytes.into(), SENDER, Slot(1)).ok();
-            }
+            insert_orders(&mut table, wallets, nonce_count);
             assert_eq!(table.count_transactions(), expected_count);
         }
         assert_eq!(

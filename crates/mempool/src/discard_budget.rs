@@ -50,7 +50,15 @@ pub(crate) fn get_lane_discard_limit(cost_target: u64) -> u64 {
 
 /// Whether a pool that has `occupancy` of `capacity` may admit `entry`. Blocks take few entries with a discard cost, so
 /// those leave half of the capacity free, or a quarter if `is_first`, which means that no earlier nonce is pending.
-pub fn has_discard_capacity(entry: &[u8], is_first: bool, occupancy: usize, capacity: usize) -> bool {
-    let free_count = capacity / if is_first { 4 } else { 2 };
+///
+/// `blocked_count` of the occupancy is behind nonce gaps and pays no fee, so the half is that of the remaining capacity.
+pub fn has_discard_capacity(
+    entry: &[u8],
+    is_first: bool,
+    occupancy: usize,
+    blocked_count: usize,
+    capacity: usize,
+) -> bool {
+    let free_count = if is_first { capacity / 4 } else { (capacity - blocked_count.min(capacity / 2)) / 2 };
     occupancy + free_count < capacity || Transaction::peek_discard_cost(entry) == 0
 }

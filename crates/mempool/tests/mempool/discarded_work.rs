@@ -164,3 +164,16 @@ fn entries_with_a_discard_cost_leave_capacity_to_payments() {
     assert_eq!(submit_orders(2_000..6_000, 1), 3_072);
     assert_eq!(outbox.insert(build_transaction(9_000, 0), build_sender(0)), Ok(()));
 }
+
+#[test]
+fn blocked_transactions_leave_capacity_to_entries_with_a_discard_cost() {
+    let (mut outbox, order) = (mesa_mempool::Outbox::new(4_096), build_order(TimeInForce::Fok));
+    for wallet in 0..2_048 {
+        outbox.insert(build_transaction(wallet, 1), build_sender(0)).unwrap();
+    }
+    for (wallet, nonce) in (3_000..3_600).flat_map(|wallet| (0..2).map(move |nonce| (wallet, nonce))) {
+        let result = outbox.insert(build_entry(wallet, nonce, &order), build_sender(0));
+        assert_eq!(result.is_ok(), wallet < 3_512, "wallet {wallet} has {result:?} for nonce {nonce}");
+    }
+    assert_eq!(outbox.get_occupancy(), 3_072);
+}
