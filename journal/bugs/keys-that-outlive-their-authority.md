@@ -8,7 +8,7 @@ A transaction without the approval fails with `approval_required` after it has c
 
 **The rule.** Make `approval_required` a rejection, which consumes no nonce. Nothing weaker helps: a failure consumes its nonce by definition, and every client's proof of `superseded` relies on that.
 
-**Its cost.** A rejection pays nothing, so correct leaders must predict it, or anyone could fill their blocks for free. They would track each wallet's policy and its guardians' keys, and treat `set_guardians` as a key change, as [version 4](../rules-version-4.md#left-out) describes. No funds move today, a superseded payment is proven and can be repeated, and the guardians replace the key with their own nonces.
+**Its cost.** A leader predicts that each packed entry consumes its nonce. After an unpredicted rejection, the wallet's later entries would be `wrong_nonce`. Free block space is no cost of the rule, as this entry once claimed, because `approval_required` already pays nothing. To predict the rejection, leaders would track each wallet's policy and its guardians' keys, and treat `set_guardians` as a key change, as [version 4](../rules-version-4.md#left-out) describes. No funds move today, a superseded payment is proven and can be repeated, and the guardians replace the key with their own nonces.
 
 ## A trade key that is set again
 

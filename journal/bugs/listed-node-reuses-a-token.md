@@ -6,11 +6,14 @@
 
 **Cause.** A token names only the chain.
 
-**No fix exists without new configuration.** Let the client list the address of A, and let B be a correct node. In one deployment A is B's TLS proxy or load balancer, and B must answer what arrives through it. In another, A is hostile, and passes the same messages. The client and B see the same bytes in both, so any handshake that succeeds in the first gives A an authenticated connection in the second. This rules out a node's key or a nonce in the challenge, because A relays B's challenge. It also rules out checking `Host`, which A chooses.
+**A handshake alone cannot fix it.** Let the client list the address of A, and let B be a correct node. In one deployment A is B's TLS proxy or load balancer, and B must answer what arrives through it. In another, A is hostile, and passes the same messages. The client and B see the same bytes in both, so any handshake that succeeds in the first gives A an authenticated connection in the second, unless the later messages are authenticated too. This rules out a node's key or a nonce in the challenge, because A relays B's challenge. It also rules out checking `Host`, which A chooses.
 
-**What would work.** Either side needs a fact that it lacks today. Neither was built.
+**What would work.** None of these was built.
 
 - The client signs the host name that it has dialed, and every node has a list of its own names. One node without that list still accepts any token, and `mesa token` would need one call per name.
 - The client signs each request. A could then still read the answers that it relays, but ask for nothing else. That replaces bearer tokens, on which `curl` and released clients depend.
+- The client signs an ephemeral key exchange, and authenticates its messages with that key. A can relay the exchange, but does not learn the key. This needs no configuration, and also replaces bearer tokens.
+
+**Wrong guess.** This entry claimed that no fix exists without new configuration. A second reader refuted that with the key exchange.
 
 **Test.** `test_known_issue_listed_node_reuses_a_token_on_another_node` is expected to fail.
