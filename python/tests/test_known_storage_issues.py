@@ -182,6 +182,12 @@ def read_readiness(node: Node) -> tuple[int, Any]:
         return response.status, json.load(response)
 
 
+def read_liveness(node: Node) -> int:
+    with contextlib.closing(http.client.HTTPConnection("127.0.0.1", node.monitoring_port)) as connection:
+        connection.request("GET", "/health/live")
+        return connection.getresponse().status
+
+
 def assert_waits_for_disk_space(node: Node, disk: Path) -> None:
     def reports_shortage() -> bool:
         assert node.process.poll() is None, node.read_log()
@@ -194,6 +200,7 @@ def assert_waits_for_disk_space(node: Node, disk: Path) -> None:
     (disk / "filler").unlink()
     node.wait_for_blocks(10)
     wait_until("the node is ready", lambda: read_readiness(node)[0] == 200)
+    assert read_liveness(node) == 200
 
 
 def test_validator_reports_a_full_disk_on_its_monitoring_port(network: Network) -> None:
@@ -214,6 +221,17 @@ def test_gateway_waits_while_its_disk_is_full(network: Network) -> None:
     network.start_node(gateway, data_directory=disk / "data")
     gateway.wait_for_blocks(10)
     assert_waits_for_disk_space(gateway, disk)
+
+
+def test_new_gateway_is_live_on_a_full_disk(network: Network) -> None:
+    [validator], disk = network.create_validators(1), network.mount_disk("tmpfs", "-ttmpfs", "-onr_inodes=1")
+    gateway = network.create_gateway()
+    network.start_node(validator)
+    network.start_node(gateway, data_directory=disk / "data")
+    wait_until("the monitoring port answers", lambda: read_liveness(gateway) == 200)
+    assert "until its disk has more free space" in read_readiness(gateway)[1]["reason"]
+    subprocess.run(["mount", "-oremount,nr_inodes=10000", disk], check=True)
+    wait_until("the gateway is ready", lambda: read_readiness(gateway)[0] == 200)
 
 
 def read_process_file(path: Path) -> str:

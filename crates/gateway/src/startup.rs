@@ -62,7 +62,13 @@ fn run_until_failure(config: &GatewayConfig) -> anyhow::Result<()> {
     let seal =
         config.successor_genesis_file.as_ref().map(|path| Seal::read_file(path, chain_id)).transpose()?;
     let settings = config.get_settings(&genesis);
-    let directory = DataDirectory::open(&config.data_directory, chain_id)?;
+    let mut directory = None;
+    // A full disk may have no space for a new directory.
+    wait_for_disk_space(config.monitoring_listen, || {
+        let result = directory.insert(DataDirectory::open(&config.data_directory, chain_id));
+        Ok(result.as_ref().err().filter(|error| error.is_out_of_space()).cloned())
+    })?;
+    let directory = directory.expect("the wait has tried at least once")?;
     let sets = Arc::new(StoredSets::open(&genesis, &config.data_directory, config.role)?);
     sets.wait_for_trusted_set(config)?;
     if seal.is_none() {

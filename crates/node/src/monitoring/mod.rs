@@ -62,9 +62,10 @@ pub trait MonitoredNode: Send + Sync {
     /// Adds the node's own metrics.
     fn collect_metrics(&self, _scrape: &mut Scrape) {}
 
-    /// Returns the node's own paths.
+    /// Returns the node's own paths, which include `/health/live`. Without a consensus thread, a node is live while its
+    /// runtime answers.
     fn build_routes(self: Arc<Self>) -> Router {
-        Router::new()
+        Router::new().route("/health/live", axum::routing::get(async || ()))
     }
 }
 
