@@ -1,10 +1,12 @@
 """An error has no secret of a node's URL."""
 
 import traceback
+from pathlib import Path
 
 import pytest
-from conftest import Cluster
+from conftest import Cluster, reserve_ports, run_cluster
 from test_known_issues import run_command
+from test_successors import stop_validator
 
 from mesa_client import Client, ClientOptions, Wallet
 from mesa_client.errors import MesaError
@@ -38,3 +40,19 @@ async def test_an_error_omits_the_password_of_a_store(alice: Wallet) -> None:
 def test_help_of_audit_hides_the_rpc_password(cluster: Cluster) -> None:
     """`run_command` sets the variable, whose value would follow its name."""
     assert "[env: MESA_RPC]" in run_command(cluster, "audit --help").stdout
+
+
+@pytest.mark.parametrize("output", ["text", "json"])
+def test_retirement_shows_only_the_host_of_an_archive(tmp_path: Path, output: str) -> None:
+    with reserve_ports() as port:
+        setting = f'archive_addresses=["ws://bank:dummy-1@127.0.0.1:{port}/dummy-2"]'
+        with run_cluster(tmp_path / "old", 1, tuning=[setting]) as cluster:
+            run_command(cluster, "transfer --key old/wallets/alice.json --to 1 --amount 1 --asset EUR")
+            stop_validator(cluster)
+            run_command(
+                cluster, "recover successor --genesis old/genesis.json --output-dir next old/validator-0/data"
+            )
+            command = f"recover retire --output {output} --config old/validator-0/config.toml next"
+            result = run_command(cluster, command)
+    assert f"ws://127.0.0.1:{port}/..." in result.stdout
+    assert "dummy" not in result.stdout + result.stderr

@@ -167,8 +167,11 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
                 declares_no_other_chain: no_other_chain,
                 participant_keys,
             };
-            let report =
+            let mut report =
                 mesa_recovery::retire_predecessor(&Config::load(&config)?, &options, report_progress)?;
+            for address in &mut report.removed_archive_addresses {
+                *address = mesa_client::redact_address(address);
+            }
             output.print_result(&report, || describe_retirement(&report))
         }
     }
