@@ -13,11 +13,11 @@ Only an idempotency key per payment that the ledger checks separates them. That 
 
 This entry first dismissed a stop, because no detection is perfect. A model's second reading refuted that: the usual restore is detectable, and a stop lets the operator reconcile before anything is paid twice.
 
-Each store has a random salt, which all its transactions carry, and a checkpoint: the nonce below which it has each of them that executed. A restore rolls the checkpoint back with the rest.
+Each store has a random marker, which all its transactions declare as a read, and a checkpoint: the nonce below which it has each of them that executed. A restore rolls the checkpoint back with the rest.
 
 | Check | Case |
 | --- | --- |
-| A new dispatcher proves each nonce from the checkpoint on, and looks up those with the salt | A restore with new workers, also across a disaster recovery, which lowers the checkpoint to the last kept nonce |
+| A new dispatcher proves each nonce from the checkpoint on, and looks up those with the marker | A restore with new workers, also across a disaster recovery, which lowers the checkpoint to the last kept nonce |
 | Each binding commits only if the store still has the worker's previous one. Otherwise the worker ends that transaction, and repeats the first check | A failover under a running worker, whose lease the replica still has |
 | A transaction that supersedes one of the queue is looked up too | A second copy of the store, such as the old primary |
 
@@ -27,13 +27,14 @@ The checkpoint is a row of `mesa_transactions` that no query of 0.4.0 selects. A
 Rejected:
 
 - A mark in some bits of the salt. Another program's random salt would match it, and two queues of one wallet would stop each other.
-- A mark as another declared read. It changes the size and the fee of a full batch.
-- Proving every foreign nonce during a lease. A busy payer would outrun the proofs. The lease holder instead raises the checkpoint every 5 s, because only it signs for the store.
+- One salt for all transactions of a store. It was the first version, and [lost a payment](queue-restore-check-regressions.md).
+- Waiting for an archive if a nonce is pruned. It [stalled plain use](queue-restore-check-regressions.md).
+- Proving every foreign nonce during a lease. A busy payer would outrun the proofs. After one transaction lifetime, the lease holder instead raises the checkpoint every 5 s, because only it signs for the store.
 - Stopping when the revision falls. An idle queue would stop for a lost renewal, and a restore usually restarts the workers.
 - Waiting one transaction lifetime at each takeover, which would make a takeover last 30 s instead of 2 s.
 
-**Remaining limits.** No check sees a forgotten transaction that is still pending when its signer has gone, one of 0.4.0, or one from a store whose backup has no checkpoint yet. A node that replays an old nonce can shorten the first check. The third then finds the first forgotten transaction, unless another payer's precedes it. Two copies that run together can each pay before one is superseded.
+**Remaining limits.** No check sees a forgotten transaction that is still pending when its signer has gone, a pruned one, one of 0.4.0, or one from a store whose backup has no checkpoint yet. A node that [replays an old nonce](replayed-nonce-hides-queue-restore.md) can shorten the first check. The third then finds the first forgotten transaction, unless another payer's precedes it. Two copies that run together can each pay before one is superseded.
 
-**Cost.** One more statement per recorded round, one proof of the nonce per takeover and per 5 s, and two lookups per superseded transaction. A new dispatcher needs two or three lookups for each transaction that others sent while no worker ran, and waits for an archive or `resume_store` if those are pruned. A foreign transaction has the salt with a probability of 2^-32. The speed was not measured again.
+**Cost.** One more statement per recorded round, one proof of the nonce per takeover and per 5 s, and two lookups per superseded transaction. A new dispatcher needs two or three lookups for each transaction that others sent while no worker ran. Each transaction has 5 more bytes. A foreign transaction has the marker with a probability of 2^-32. The speed was not measured again.
 
 **Tests.** `python/tests/test_queue_restores.py`, with both languages' workers, on SQLite and PostgreSQL.

@@ -1,13 +1,14 @@
 """A queue's store loses commits. Each scenario runs with the workers of both languages."""
 
-import asyncio
+from base64 import b64decode
 from dataclasses import replace
 from typing import Any
 
 import pytest
 from conftest import Cluster, reserve_ports
+from known_issues import KnownIssueError, known_issue
 from test_faulty_validators import replace_with_error
-from test_payment_queue import location, read_paid_amount
+from test_payment_queue import PAYMENT, location, read_paid_amount
 from test_queue_scenarios import (
     PROGRAMS,
     Launcher,
@@ -19,12 +20,32 @@ from test_queue_scenarios import (
 )
 from test_successors import run_node, run_proxy, write_successor
 
-from mesa_client import Client, Wallet, instructions
+from mesa_client import Client, SignedTransaction, Wallet, instructions
 
 __all__ = ["launcher", "location", "program"]
 
 TABLES = "mesa_queue", "mesa_payments", "mesa_transactions"
+ENVELOPE_BYTES, OVERLOADED_CODE = 34, 2000
 STOP_MESSAGE = "its store lacks its executed transaction"
+
+
+def read_checkpoint(store: str, column: str) -> str:
+    return execute_sql(store, f"SELECT {column} FROM mesa_transactions WHERE transaction_id = 'checkpoint'")[
+        0
+    ]
+
+
+async def send_noop(wallet: Wallet) -> None:
+    await wallet._refresh_nonce()
+    await wallet.execute_instruction(instructions.noop())
+
+
+def has_nonce(message: Any, chain_id: str, nonce: int) -> bool:
+    """Whether `message` answers `getTransactionByNonce` for `nonce`."""
+    record = message.get("result", {}).get("value")
+    return (
+        bool(record) and SignedTransaction.decode(chain_id, b64decode(record["transaction"])).nonce == nonce
+    )
 
 
 def write_backup(store: str) -> None:
@@ -51,8 +72,7 @@ async def test_restored_store_stops_until_it_is_resumed(
     await alice.execute_instructions([instructions.noop()] * 70)
     async with launcher.run_worker("open", location) as worker:
         forgotten = await worker.submit_payment("INV-2")
-    await alice._refresh_nonce()
-    await alice.execute_instruction(instructions.noop())
+    await send_noop(alice)
     restore_backup(location)
     [other_program] = [item for item in PROGRAMS.values() if item != launcher.program]
     other = replace(launcher, program=other_program)
@@ -64,6 +84,9 @@ async def test_restored_store_stops_until_it_is_resumed(
         results = await worker.submit_payments({f"INV-{number}": 1 for number in range(1, 5)})
     assert (results[0], results[2].code) == (first, "applied")
     assert all("passed to resume_store as paid" in result.code for result in results[1::2])
+    # A worker of release 0.4.0 reports each of these ids as lost.
+    query = "SELECT payment_ids FROM mesa_transactions WHERE recovery_status = 'forgotten'"
+    assert execute_sql(location, query) == ["[]"]
     assert await read_paid_amount(alice.client) == 3
 
 
@@ -112,35 +135,101 @@ async def test_worker_stops_once_a_running_copy_supersedes_it(
     assert await read_paid_amount(client) == 2
 
 
-async def test_only_nonces_without_a_dispatcher_need_history(
-    launcher: Launcher, alice: Wallet, location: str
-) -> None:
-    def deny_history(method: str, message: Any) -> None:
-        if method == "getTransactionByNonce":
-            replace_with_error(message, 2005, "history_unavailable")
-            message["error"]["data"]["isPermanent"] = True
+@needs_sqlite
+async def test_equal_payments_differ_without_their_envelopes(launcher: Launcher, location: str) -> None:
+    """Two copies of a store can sign equal envelopes, and would take one execution for their own."""
+    async with launcher.run_worker("create", location) as worker:
+        for payment_id in "INV-1", "INV-2":
+            await worker.submit_payment(payment_id)
+    query = "SELECT encoding FROM mesa_transactions WHERE codes IS NOT NULL"
+    first, second = (
+        SignedTransaction.decode(launcher.cluster.chain_id, bytes.fromhex(encoding)).get_body()
+        for encoding in execute_sql(location, query)
+    )
+    assert first[ENVELOPE_BYTES:] != second[ENVELOPE_BYTES:]
 
-    async def send_noop() -> None:
-        await alice._refresh_nonce()
-        await alice.execute_instruction(instructions.noop())
 
+async def test_each_lease_has_a_new_token(launcher: Launcher, location: str) -> None:
+    """Otherwise a backup from the worker's earlier lease would continue its current one."""
+    query = "SELECT lease_token FROM mesa_queue WHERE lease_token <> ''"
     async with launcher.run_worker("create", location) as worker:
         await worker.submit_payment("INV-1")
-        await send_noop()
-        query = "SELECT height FROM mesa_transactions WHERE transaction_id = 'checkpoint'"
-        await wait_until(lambda: execute_sql(location, query) == ["2"])
+        first_tokens = execute_sql(location, query)
+        execute_sql(location, "UPDATE mesa_queue SET lease_token = ''")
+        await worker.submit_payment("INV-2")
+        assert execute_sql(location, query) != first_tokens
+
+
+async def test_idle_worker_finds_a_transaction_that_was_pending(
+    launcher: Launcher, alice: Wallet, location: str
+) -> None:
+    async with launcher.run_worker("create", location) as worker:
+        await worker.submit_payment("INV-1")
+        await send_noop(alice)
+        await wait_until(lambda: read_checkpoint(location, "height") == "2")
+        alice._marker = int(read_checkpoint(location, "slot"))
+        await alice.execute_instruction(PAYMENT)
+        await wait_until(lambda: read_checkpoint(location, "height || recovery_status") != "2")
+        assert STOP_MESSAGE in (await worker.submit_payment("INV-2")).code
+
+
+@pytest.mark.parametrize("is_restored", [False, True], ids=["intact", "restored"])
+async def test_check_skips_only_pruned_transactions(
+    launcher: Launcher, alice: Wallet, location: str, is_restored: bool
+) -> None:
+    def deny_history(method: str, message: Any) -> None:
+        if method == "getTransactionByNonce" and has_nonce(message, launcher.cluster.chain_id, 1):
+            replace_with_error(message, 2005, "history_unavailable")
+
+    await launcher.pay_once("create", location)
+    await send_noop(alice)
+    if is_restored:
+        write_backup(location)
+        async with launcher.run_worker("open", location) as worker:
+            await worker.submit_payment("INV-2")
+        restore_backup(location)
     async with run_proxy(launcher.addresses[0]) as proxy:
-        proxy.alter_message, pruned = deny_history, replace(launcher, addresses=[proxy.address])
-        async with pruned.run_worker("open", location) as worker:
-            assert (await worker.submit_payment("INV-2")).code == "applied"
-        await send_noop()
-        async with pruned.run_worker("open", location) as worker:
-            call = asyncio.create_task(worker.submit_payment("INV-3"))
-            query = "SELECT last_error FROM mesa_queue"
-            await wait_until(lambda: "list an archive" in "".join(execute_sql(location, query)))
-            assert await read_paid_amount(alice.client) == 2
-            async with launcher.run_worker("open", location):
-                assert (await call).code == "applied"
+        proxy.alter_message = deny_history
+        async with replace(launcher, addresses=[proxy.address]).run_worker("open", location) as worker:
+            assert (STOP_MESSAGE if is_restored else "applied") in (await worker.submit_payment("INV-2")).code
+    assert await read_paid_amount(alice.client) == 2
+
+
+@known_issue
+@needs_sqlite
+async def test_known_issue_replayed_nonce_hides_a_restore(
+    launcher: Launcher, alice: Wallet, location: str
+) -> None:
+    """The node replays the wallet's state until the first submission, which another payer has superseded."""
+    request_keys, old_results, is_replaying = dict[int, tuple[str, Any]](), dict[Any, Any](), False
+
+    def observe_request(request: Any) -> None:
+        nonlocal is_replaying
+        params = request.get("params") or {}
+        request_keys[request["id"]] = request["method"], params.get("account")
+        is_replaying &= "transactions" not in params
+
+    def replay_state(method: str, message: Any) -> None:
+        if method in ("getAccountProof", "getStateProof", "getWallet") and "result" in message:
+            old_result = old_results.setdefault(key := request_keys[message["id"]], message["result"])
+            if is_replaying and key[1] != 0:
+                message["result"] = old_result
+        elif method == "getTransactionByNonce" and has_nonce(message, launcher.cluster.chain_id, 1):
+            # Otherwise the periodic check would race with the second payment.
+            replace_with_error(message, OVERLOADED_CODE, "overloaded")
+
+    async with run_proxy(launcher.addresses[0]) as proxy:
+        proxy.alter_request, proxy.alter_message = observe_request, replay_state
+        faulty = replace(launcher, addresses=[proxy.address])
+        async with faulty.run_worker("create", location):
+            write_backup(location)
+        await send_noop(alice)
+        await launcher.pay_once("open", location)
+        restore_backup(location)
+        is_replaying = True
+        await faulty.pay_once("open", location)
+    if await read_paid_amount(alice.client) == 2:
+        raise KnownIssueError("INV-1 is paid twice")
 
 
 @needs_sqlite

@@ -8,8 +8,8 @@ use mesa_api::methods::{
     GetAccountListProof, GetAccountProof, GetRawBlocks, GetReceiptProof, GetTransactionByNonce, GetWallet,
 };
 use mesa_api::{
-    AccountInfo, AccountProofInfo, Commitment, Context, ReadOptions, Receipt, ReceiptProofInfo, Response,
-    StateProofInfo, TransactionRecord, WalletInfo,
+    AccountInfo, AccountProofInfo, Commitment, Context, ErrorCode, ReadOptions, Receipt, ReceiptProofInfo,
+    Response, StateProofInfo, TransactionRecord, WalletInfo,
 };
 use mesa_types::merkle::compute_root;
 use mesa_types::sequence::FIRST_TRADE_NONCE;
@@ -479,20 +479,26 @@ impl Client {
         .await
     }
 
-    /// Returns the transaction that is proven to have consumed `nonce` of `wallet`, on this chain or an earlier one.
+    /// Returns the transaction that is proven to have consumed `nonce` of `wallet`, on this chain or an earlier one, or
+    /// `None` if no node that answers has that history.
     pub async fn get_verified_nonce_transaction(
         &self,
         wallet: WalletId,
         nonce: u64,
-    ) -> Result<SignedTransaction, ClientError> {
+    ) -> Result<Option<SignedTransaction>, ClientError> {
         let (client, options) = &self.find_nonce_chain(wallet, nonce, ReadOptions::CONFIRMED).await?;
-        client
-            .retry_verified_call(|connection| async move {
-                let record = connection.read(&GetTransactionByNonce { wallet, nonce }, *options).await?.value;
-                let transaction = client.decode_nonce_record(wallet, nonce, record)?;
-                client.read_proven_receipt(&connection, transaction.id, *options).await.map(|_| transaction)
-            })
-            .await
+        let attempt = |connection: Connection| async move {
+            let record = connection.read(&GetTransactionByNonce { wallet, nonce }, *options).await?.value;
+            let transaction = client.decode_nonce_record(wallet, nonce, record)?;
+            client.read_proven_receipt(&connection, transaction.id, *options).await.map(|_| transaction)
+        };
+        let is_pruned = |error: &ClientError| error.get_code() == Some(ErrorCode::HistoryUnavailable);
+        match client.retry_race_until(attempt, is_pruned).await {
+            Ok((_, transaction)) => Ok(Some(transaction)),
+            Err(error) if is_pruned(&error) => Ok(None),
+            Err(error) if error.is_denial() => client.retry_verified_call(attempt).await.map(Some),
+            Err(error) => Err(error),
+        }
     }
 
     /// Returns the proven receipt of the transaction in `record`, which must have `nonce` of `wallet`.

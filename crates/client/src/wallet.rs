@@ -46,8 +46,8 @@ pub struct Wallet {
     sequence: SequenceId,
     fee_account: AccountId,
     hold_fee: u64,
-    /// It replaces the random salt of each transaction.
-    salt: Option<u32>,
+    /// See [`Self::set_marker`].
+    marker: Option<u32>,
     /// Whether the fee account could not pay a scheduled higher fee when the last exit was signed.
     lacks_increased_fee: AtomicBool,
     /// With its fee account.
@@ -107,7 +107,7 @@ impl Wallet {
             sequence: SequenceId { wallet: id, is_trade },
             fee_account,
             hold_fee: 0,
-            salt: None,
+            marker: None,
             lacks_increased_fee: false.into(),
             sponsor: None,
             cosigners: Vec::new(),
@@ -157,10 +157,10 @@ impl Wallet {
         self.hold_fee = fee;
     }
 
-    /// Gives each later transaction `salt` from [`generate_salt`], by which its signer can recognize it on the chain. Two
-    /// processes with one salt can take one execution for their own, so at most one of them may submit at a time.
-    pub fn set_salt(&mut self, salt: u32) {
-        self.salt = Some(salt);
+    /// Adds `marker`, a value of [`generate_salt`], to each later transaction that has a salt. It is a declared read of 5
+    /// bytes, which [`SignedTransaction::has_marker`] finds.
+    pub fn set_marker(&mut self, marker: u32) {
+        self.marker = Some(marker);
     }
 
     /// Proves the next wallet nonce in a confirmed state. This wallet does not adopt it.

@@ -1,16 +1,17 @@
 //! Stops the queue if its store has lost an executed transaction, as after a restore from a backup.
 //!
-//! All transactions of a store have its salt. The checkpoint is the wallet's nonce up to which the store is known to have
+//! All transactions of a store have its marker. The checkpoint is the wallet's nonce up to which the store is known to have
 //! each executed one. A new dispatcher proves the later nonces before it signs.
 
 use std::convert::Infallible;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use mesa_client::api::{Commitment, ErrorCode};
+use mesa_client::api::Commitment;
 use mesa_client::{Resolution, Wallet};
 use mesa_types::{TransactionId, is_trade_nonce};
 use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 
 use crate::progress::Progress;
 use crate::round::{Resolutions, decode_transaction};
@@ -27,26 +28,42 @@ async fn check_ids(worker: &Worker, executed_ids: &[TransactionId]) -> Result<()
     Err(QueueError::StoreIncomplete { transaction_id })
 }
 
-/// Stops the queue if one of `nonces` was consumed by a transaction with `salt` that the store lacks.
-async fn check_nonces(worker: &Worker, salt: u32, nonces: &[u64]) -> Result<(), QueueError> {
+/// Stops the queue if one of `nonces` was consumed by a transaction with `marker` that the store lacks. It skips pruned
+/// transactions, which are no evidence of a restore.
+async fn check_nonces(worker: &Worker, marker: u32, nonces: &[u64]) -> Result<(), QueueError> {
     let (client, wallet) = (worker.wallet.get_client(), worker.wallet.get_id());
     for nonces in nonces.chunks(CONCURRENT_PROOFS) {
         let proofs = nonces.iter().map(|nonce| client.get_verified_nonce_transaction(wallet, *nonce));
-        let mut transactions = try_join_all(proofs).await.map_err(|error| match error.get_code() {
-            Some(ErrorCode::HistoryUnavailable) => QueueError::from_store(format!(
-                "it cannot be checked against the wallet's transactions from nonce {} ({error}); list an archive or, if \
-                 the store has lost no commit, call resume_store",
-                nonces[0]
-            )),
-            _ => error.into(),
-        })?;
-        transactions.retain(|transaction| transaction.get_salt() == Some(salt));
-        check_ids(worker, &Vec::from_iter(transactions.iter().map(|transaction| transaction.id))).await?;
+        let transactions = try_join_all(proofs).await?;
+        if let Some(index) = transactions.iter().position(Option::is_none) {
+            tracing::warn!(
+                nonce = nonces[index],
+                "the payment queue's restore check skips pruned transactions"
+            );
+        }
+        let marked = transactions.iter().flatten().filter(|transaction| transaction.has_marker(marker));
+        check_ids(worker, &Vec::from_iter(marked.map(|transaction| transaction.id))).await?;
     }
     Ok(())
 }
 
-/// Checks the nonces from the checkpoint on, and returns the store's salt.
+/// Checks the nonces from the checkpoint up to `chain_nonce`, and raises the checkpoint. Returns the store's marker.
+async fn advance_checkpoint(
+    worker: &Worker,
+    chain_nonce: u64,
+    report_progress: impl Fn(),
+) -> Result<u32, QueueError> {
+    let (marker, checked_nonce) = worker.store.open_checkpoint(chain_nonce).await?;
+    for start in (checked_nonce..chain_nonce).step_by(CONCURRENT_PROOFS) {
+        let end = chain_nonce.min(start + CONCURRENT_PROOFS as u64);
+        check_nonces(worker, marker, &Vec::from_iter(start..end)).await?;
+        worker.store.raise_checkpoint(&worker.get_lease_token(), end).await?;
+        report_progress();
+    }
+    Ok(marker)
+}
+
+/// Checks the nonces from the checkpoint on, and returns the store's marker.
 pub(crate) async fn check_store(
     worker: &Worker,
     wallet: &Wallet,
@@ -54,7 +71,8 @@ pub(crate) async fn check_store(
 ) -> Result<u32, QueueError> {
     let store = &worker.store;
     let mut chain_nonce = wallet.read_wallet_nonce().await?;
-    let (salt, checked_nonce) = store.open_checkpoint(chain_nonce).await?;
+    // `stop_queue` needs the checkpoint, which a backup from release 0.4.0 lacks.
+    store.open_checkpoint(chain_nonce).await?;
     if let Some(binding) = store.get_last_binding()
         && store.find_missing_id(&[binding.transaction_id]).await?.is_some()
     {
@@ -68,22 +86,19 @@ pub(crate) async fn check_store(
         store.clear_last_binding();
         chain_nonce = wallet.read_wallet_nonce().await?;
     }
-    for start in (checked_nonce..chain_nonce).step_by(CONCURRENT_PROOFS) {
-        let end = chain_nonce.min(start + CONCURRENT_PROOFS as u64);
-        check_nonces(worker, salt, &Vec::from_iter(start..end)).await?;
-        store.raise_checkpoint(&worker.lease_token, end).await?;
+    let report_progress = || {
         let mut progress = progress.lock();
         progress.finish_step();
         progress.start_step();
-    }
-    Ok(salt)
+    };
+    advance_checkpoint(worker, chain_nonce, report_progress).await
 }
 
 /// Checks the transactions that superseded those of `resolutions`, and returns the checkpoint after them. One of them can
 /// come from a worker that still runs on another copy of the store.
 pub(crate) async fn check_rounds(
     worker: &Worker,
-    salt: u32,
+    marker: u32,
     resolutions: &Resolutions,
 ) -> Result<u64, QueueError> {
     let (mut checked_nonce, mut superseded_nonces) = (0, Vec::new());
@@ -95,16 +110,23 @@ pub(crate) async fn check_rounds(
             _ => {}
         }
     }
-    check_nonces(worker, salt, &superseded_nonces).await.map(|()| checked_nonce)
+    check_nonces(worker, marker, &superseded_nonces).await.map(|()| checked_nonce)
 }
 
-/// Only this worker signs for the store during its lease, so other payers' nonces need no proof.
+/// Raises the checkpoint over other payers' nonces. Only this worker signs for the store during its lease, so they need
+/// a proof only until each forgotten transaction of an earlier lease has executed or expired.
 pub(crate) async fn follow_other_payers(worker: &Worker) -> Result<Infallible, QueueError> {
+    let expiry_time = Instant::now() + worker.wallet.get_client().get_options().transaction_lifetime;
+    let mut needs_proofs = true;
     loop {
-        tokio::time::sleep(CHECKPOINT_INTERVAL).await;
-        // After a failure, the next dispatcher proves more nonces.
-        if let Ok(nonce) = worker.wallet.read_wallet_nonce().await {
-            worker.store.raise_checkpoint(&worker.lease_token, nonce).await.ok();
+        sleep(CHECKPOINT_INTERVAL).await;
+        let has_expired = Instant::now() >= expiry_time;
+        // After a failure, the next iteration or the next dispatcher covers more nonces.
+        let Ok(nonce) = worker.wallet.read_wallet_nonce().await else { continue };
+        if needs_proofs {
+            needs_proofs = Box::pin(advance_checkpoint(worker, nonce, || ())).await.is_err() || !has_expired;
+        } else {
+            worker.store.raise_checkpoint(&worker.get_lease_token(), nonce).await.ok();
         }
     }
 }

@@ -17,7 +17,7 @@ use crate::checkpoint::{check_rounds, check_store, follow_other_payers};
 use crate::progress::Progress;
 use crate::round::{Resolutions, group_payments, resolve_bindings, submit_bindings};
 use crate::store::{Binding, Ending};
-use crate::{POLL_INTERVAL, QueueError, RETRY_DELAY, Worker};
+use crate::{POLL_INTERVAL, QueueError, RETRY_DELAY, Worker, generate_lease_token};
 
 /// The payments of one round are signed in one call of the signer, and bound in one commit.
 const MAX_ROUND_PAYMENTS: usize = 2_040;
@@ -47,7 +47,7 @@ pub(crate) async fn run_dispatcher(worker: Arc<Worker>) {
             doubts_version =
                 matches!(&error, QueueError::Client(error) if error.get_code() == Some(ErrorCode::Malformed));
             // After a failure, the lease times out instead.
-            worker.store.release_lease(&worker.lease_token, &error.to_string()).await.ok();
+            worker.store.release_lease(&worker.get_lease_token(), &error.to_string()).await.ok();
         }
         // Another worker may have a working connection or signer, so it gets the first chance.
         sleep(RETRY_DELAY).await;
@@ -62,13 +62,14 @@ async fn acquire_lease(worker: &Worker, progress: &Mutex<Progress>) -> Result<()
         if revision.replace(state.revision) != Some(state.revision) {
             change_time = Instant::now();
         }
-        let is_available = ["", &worker.lease_token].contains(&state.lease_token.as_str())
+        let is_available = ["", &worker.get_lease_token()].contains(&state.lease_token.as_str())
             || change_time.elapsed() >= worker.options.lease_timeout;
-        if is_available
-            && worker.store.acquire_lease(&worker.lease_token, state.revision, state.chain_id).await?
-        {
-            progress.lock().start_lease(!state.last_error.is_empty());
-            return Ok(());
+        if is_available {
+            *worker.lease_token.lock() = generate_lease_token();
+            if worker.store.acquire_lease(&worker.get_lease_token(), state.revision, state.chain_id).await? {
+                progress.lock().start_lease(!state.last_error.is_empty());
+                return Ok(());
+            }
         }
         sleep(IDLE_POLL_INTERVAL).await;
     }
@@ -80,8 +81,8 @@ async fn renew_lease(worker: &Worker, progress: &Mutex<Progress>) -> Result<Infa
         sleep(worker.options.lease_timeout / 4).await;
         let stall = progress.lock().describe_stall();
         match stall {
-            Some(stall) => worker.store.report_error(&worker.lease_token, &stall).await?,
-            None => worker.store.renew_lease(&worker.lease_token).await?,
+            Some(stall) => worker.store.report_error(&worker.get_lease_token(), &stall).await?,
+            None => worker.store.renew_lease(&worker.get_lease_token()).await?,
         }
     }
 }
@@ -95,15 +96,15 @@ async fn dispatch_payments(
     // An earlier lease may have ended with nonces that were assigned and never stored.
     let mut wallet = worker.wallet.copy_with_chain_nonce().await?;
     let resolutions = resolve_bindings(&wallet, worker.store.read_open_bindings().await?).await?;
-    worker.store.record_resolutions(&worker.lease_token, &resolutions, 0).await?;
-    let salt = Box::pin(check_store(worker, &wallet, progress)).await?;
-    wallet.set_salt(salt);
+    worker.store.record_resolutions(&worker.get_lease_token(), &resolutions, 0).await?;
+    let marker = Box::pin(check_store(worker, &wallet, progress)).await?;
+    wallet.set_marker(marker);
     progress.lock().finish_step();
     if doubts_version {
         worker.doubt_rules_version().await;
     }
     let dispatcher =
-        Dispatcher { worker, wallet: wallet.into(), salt, progress, contention: Mutex::default() };
+        Dispatcher { worker, wallet: wallet.into(), marker, progress, contention: Mutex::default() };
     let (sender, receiver) = mpsc::channel(MAX_OPEN_ROUNDS);
     Ok(tokio::try_join!(
         dispatcher.start_rounds(sender),
@@ -138,7 +139,7 @@ type RoundResult = (Result<Resolutions, QueueError>, Instant, OwnedSemaphorePerm
 struct Dispatcher<'a> {
     worker: &'a Worker,
     wallet: Arc<Wallet>,
-    salt: u32,
+    marker: u32,
     progress: &'a Mutex<Progress>,
     contention: Mutex<Contention>,
 }
@@ -153,7 +154,7 @@ impl Dispatcher<'_> {
             }
             let payments = worker
                 .store
-                .select_payments(&worker.lease_token, worker.get_chain_id(), MAX_ROUND_PAYMENTS)
+                .select_payments(&worker.get_lease_token(), worker.get_chain_id(), MAX_ROUND_PAYMENTS)
                 .await?;
             if payments.is_empty() {
                 let interval = (round_time.elapsed() / 64).clamp(POLL_INTERVAL, IDLE_POLL_INTERVAL);
@@ -171,7 +172,7 @@ impl Dispatcher<'_> {
             let permit =
                 capacity.clone().acquire_many_owned(weight as u32).await.expect("it is never closed");
             let bindings = self.sign_groups(groups).await?;
-            worker.store.bind_payments(&worker.lease_token, worker.get_chain_id(), &bindings).await?;
+            worker.store.bind_payments(&worker.get_lease_token(), worker.get_chain_id(), &bindings).await?;
             let (wallet, sender) = (self.wallet.clone(), sender.clone());
             rounds.spawn(async move {
                 sender.send((submit_bindings(&wallet, bindings).await, round_time, permit)).await.ok()
@@ -211,10 +212,10 @@ impl Dispatcher<'_> {
                     Ending::Excluded { .. } => contention.has_unbound_payment = true,
                 }
             }
-            let checked_nonce = Box::pin(check_rounds(self.worker, self.salt, &resolutions)).await?;
+            let checked_nonce = Box::pin(check_rounds(self.worker, self.marker, &resolutions)).await?;
             self.worker
                 .store
-                .record_resolutions(&self.worker.lease_token, &resolutions, checked_nonce)
+                .record_resolutions(&self.worker.get_lease_token(), &resolutions, checked_nonce)
                 .await?;
             start_times.iter().for_each(|start_time| self.progress.lock().finish_round(start_time.elapsed()));
             self.worker.new_outcomes.notify_one();

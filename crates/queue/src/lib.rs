@@ -87,7 +87,8 @@ struct Worker {
     wallet: Wallet,
     store: Store,
     options: QueueOptions,
-    lease_token: String,
+    /// Each lease has a new one, so that a store that is restored to an earlier lease ends the current one.
+    lease_token: parking_lot::Mutex<String>,
     /// The chain's rules version, and when it was read.
     rules_version: tokio::sync::Mutex<(u8, Instant)>,
     /// The latest error of the store or of any worker's dispatcher, or an empty string.
@@ -96,7 +97,15 @@ struct Worker {
     new_outcomes: Notify,
 }
 
+fn generate_lease_token() -> String {
+    hex::encode(rand::random::<[u8; 16]>())
+}
+
 impl Worker {
+    fn get_lease_token(&self) -> String {
+        self.lease_token.lock().clone()
+    }
+
     fn get_chain_id(&self) -> ChainId {
         self.wallet.get_client().get_genesis().chain_id
     }
@@ -192,7 +201,7 @@ impl PaymentQueue {
             wallet,
             store,
             options,
-            lease_token: hex::encode(rand::random::<[u8; 16]>()),
+            lease_token: generate_lease_token().into(),
             rules_version: (rules_version, Instant::now()).into(),
             last_error: Mutex::default(),
             new_payments: Notify::new(),
@@ -241,7 +250,7 @@ impl PaymentQueue {
     /// Stops this worker and releases its lease. Any other or later worker completes the stored payments.
     pub async fn close(mut self) -> Result<(), QueueError> {
         self.tasks.shutdown().await;
-        let result = self.worker.store.release_lease(&self.worker.lease_token, "").await;
+        let result = self.worker.store.release_lease(&self.worker.get_lease_token(), "").await;
         self.worker.store.close().await;
         result
     }

@@ -33,7 +33,8 @@ pub(crate) fn group_payments(
     }
     for (from, (payment_ids, payments)) in transfers {
         let mut payment_ids = payment_ids.into_iter();
-        for batch in split_payments(from, &payments, cosigner_count) {
+        // The bytes of one more cosigner leave room for the store's marker.
+        for batch in split_payments(from, &payments, cosigner_count + 1) {
             let batch_ids = payment_ids.by_ref().take(batch.get_payments().len()).collect();
             groups.push((batch, batch_ids));
         }

@@ -676,12 +676,15 @@ class Client:
         return (await self._prove_nonce(self.parse_wallet(wallet), nonce, options))[1]
 
     async def _prove_nonce_on_any_chain(
-        self, wallet: int, nonce: int, min_slot: int = 0
+        self, wallet: int, nonce: int, min_slot: int = 0, *, retries_history: bool = True
     ) -> tuple[SignedTransaction, Response[models.Receipt]]:
         """Proves the transaction that consumed `nonce`, as far as the old archives reach."""
         try:
             return await self._prove_nonce(
-                wallet, nonce, {"commitment": "confirmed", "min_context_slot": min_slot}
+                wallet,
+                nonce,
+                {"commitment": "confirmed", "min_context_slot": min_slot},
+                retries_history=retries_history,
             )
         except RpcError as error:
             is_before_genesis = error.name == "history_unavailable" and error.is_permanent
@@ -689,11 +692,13 @@ class Client:
                 raise
             if not (predecessor := await self.connect_predecessor()):
                 raise
-        return await predecessor._prove_nonce_on_any_chain(wallet, nonce)
+        return await predecessor._prove_nonce_on_any_chain(wallet, nonce, retries_history=retries_history)
 
     async def _prove_nonce(
-        self, wallet: int, nonce: int, options: ReadOptions
+        self, wallet: int, nonce: int, options: ReadOptions, *, retries_history: bool = True
     ) -> tuple[SignedTransaction, Response[models.Receipt]]:
+        """Without `retries_history`, it raises `history_unavailable` once it has asked each node."""
+
         async def read_receipt(
             connection: Connection, params: Mapping[str, Any]
         ) -> tuple[SignedTransaction, Response[models.Receipt]]:
@@ -705,6 +710,12 @@ class Client:
             return found, await self.verifier.read_receipt(connection, {"id": found.id, **read_options})
 
         params = _add_options({"wallet": wallet, "nonce": nonce}, options)
+        if not retries_history:
+            try:
+                return (await self.endpoints.retry_attempt(self._build_attempt(params, read_receipt), 0))[1]
+            except MesaError as error:
+                if isinstance(error, RpcError) and error.name == "history_unavailable":
+                    raise
         return await self._retry_verified_read(params, read_receipt)
 
     async def estimate_slot_after(self, seconds: float) -> int:

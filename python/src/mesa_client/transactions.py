@@ -75,16 +75,18 @@ class SignedTransaction:
         return not all(verify_signature(key, message, signature) for key, signature in authorizations)
 
 
-def read_salt(transaction: SignedTransaction) -> int | None:
-    """Returns the salt field, or else the last declared read of an asset that cannot exist."""
+def add_marker(instruction: Instruction, marker: int) -> Instruction:
+    """Adds `marker` as a declared read of an asset that cannot exist."""
+    reads = [*instruction.reads, (ResourceKind.ASSET, marker)]
+    return Instruction(instruction.encoding, instruction.writes, reads)
+
+
+def has_marker(transaction: SignedTransaction, marker: int) -> bool:
     body = transaction.get_body()
-    if body[0] >= 3:
-        return int(_CLIENT_FIELDS.unpack_from(body, len(body) - _CLIENT_FIELDS.size)[0])
     offset = _ENVELOPE.size + 4 * body[_ENVELOPE.size - 1]
     offset += 1 + 5 * body[offset]
     reads = struct.iter_unpack("<BI", body[offset + 1 : offset + 1 + 5 * body[offset]])
-    salts = [index for kind, index in reads if kind == ResourceKind.ASSET and index >= _FIRST_SALT]
-    return salts[-1] if salts else None
+    return (ResourceKind.ASSET, marker) in reads
 
 
 def _encode_resources(name: str, required: Iterable[Resource], implicit: Iterable[Resource]) -> bytes:

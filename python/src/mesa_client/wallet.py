@@ -48,7 +48,7 @@ from .signers import Signer, authorize_transactions
 from .signing_queue import SigningQueue
 from .submission import Outcome, RefusalKind, Resolution, classify_refusal, is_applied
 from .tracker import TransactionTracker
-from .transactions import SignedTransaction, TransactionBody, generate_salt, hash_keyed
+from .transactions import SignedTransaction, TransactionBody, add_marker, generate_salt, hash_keyed
 
 _FEE_ASSET = 0
 _NOOP = noop()
@@ -93,8 +93,8 @@ class Wallet:
         """The sponsor and its fee account."""
         self._cosigners: list[int] = []
         self._fee_account = info.get_account(_FEE_ASSET).id
-        self._salt: int | None = None
-        """It replaces the random salt of each transaction."""
+        self._marker: int | None = None
+        """A value of `generate_salt`, which each transaction with a salt declares as a read."""
         self._lacks_increased_fee = False
         self._uses_trade_nonces = self._is_trade_key and info.is_trade_key_granted
         self._nonces = NonceTracker(info.get_nonce(self._uses_trade_nonces))
@@ -589,7 +589,9 @@ class Wallet:
             sponsor, fee_account = self._sponsor
         cosigners = [wallet for wallet in self._cosigners if wallet in self._keys or not omits_remote_signers]
         # Equal gap repairs must have one id, or a repeated one would conflict with the previous one.
-        salt = None if instruction is _NOOP else self._salt or generate_salt()
+        salt = None if instruction is _NOOP else generate_salt()
+        if salt is not None and self._marker is not None:
+            instruction = add_marker(instruction, self._marker)
         if instruction is _NOOP and self._uses_trade_nonces and not self._is_trade_key:
             instruction = _FAILING_REVOCATION
         needs_version_5 = self._uses_trade_nonces or instruction.encoding[0] >= GRANT_TRADE_KEY_TAG

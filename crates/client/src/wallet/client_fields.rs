@@ -1,6 +1,6 @@
-//! Writes and reads a transaction's salt and its count of reserved nonces.
+//! Writes and reads a transaction's salt, its marker and its count of reserved nonces.
 //!
-//! Transaction versions 1 and 2 have no such fields, and carry both as declared reads of ids that cannot exist.
+//! Transaction versions 1 and 2 have no such fields, and carry them as declared reads of ids that cannot exist.
 
 use mesa_types::sequence::TRADE_NONCE_RULES_VERSION;
 use mesa_types::transaction::ClientFields;
@@ -16,7 +16,7 @@ const RESERVATION_BASE: u32 = 1 << 31;
 /// Adds a random salt. Two processes that sign the same payment with the same nonce then get different ids, so that
 /// they cannot both take one execution for their own.
 pub fn add_salt(body: &mut TransactionBody) {
-    add_client_fields(body, generate_salt(), 0, false);
+    add_client_fields(body, 0, false);
 }
 
 /// Returns a random salt.
@@ -24,13 +24,9 @@ pub fn generate_salt() -> u32 {
     rand::random_range(FIRST_SALT..=u32::MAX)
 }
 
-/// Adds `salt` and `reserved_nonce_count`. `prefers_fields` is [`crate::ClientOptions::uses_transaction_version_3`].
-pub(super) fn add_client_fields(
-    body: &mut TransactionBody,
-    salt: u32,
-    reserved_nonce_count: u16,
-    prefers_fields: bool,
-) {
+/// Adds a salt and `reserved_nonce_count`. `prefers_fields` is [`crate::ClientOptions::uses_transaction_version_3`].
+pub(super) fn add_client_fields(body: &mut TransactionBody, reserved_nonce_count: u16, prefers_fields: bool) {
+    let salt = generate_salt();
     if prefers_fields || body.get_min_execution_version() >= TRADE_NONCE_RULES_VERSION {
         body.client_fields = Some(ClientFields { salt, reserved_nonce_count });
         return;
@@ -41,15 +37,18 @@ pub(super) fn add_client_fields(
     body.reads = ShortList::try_from_iter(reads).expect("an instruction requires at most one read");
 }
 
+/// Adds `marker` as a declared read, in every transaction version.
+pub(super) fn add_marker(body: &mut TransactionBody, marker: u32) {
+    let marker = Resource::Asset(AssetId(marker));
+    let reads = body.reads.iter().copied().filter(|resource| *resource != marker).chain([marker]);
+    body.reads = ShortList::try_from_iter(reads).expect("an instruction requires at most one read");
+}
+
 impl SignedTransaction {
-    /// Returns the salt, unless the transaction has none or this release cannot decode it.
-    pub fn get_salt(&self) -> Option<u32> {
-        let body = Transaction::decode(&self.bytes).ok()?.body;
-        let declared_salt = body.reads.iter().rev().find_map(|resource| match resource {
-            Resource::Asset(AssetId(salt @ FIRST_SALT..)) => Some(*salt),
-            _ => None,
-        });
-        body.client_fields.map(|fields| fields.salt).or(declared_salt)
+    /// Whether the transaction has `marker`. See [`crate::Wallet::set_marker`].
+    pub fn has_marker(&self, marker: u32) -> bool {
+        Transaction::decode(&self.bytes)
+            .is_ok_and(|transaction| transaction.body.reads.contains(&Resource::Asset(AssetId(marker))))
     }
 
     /// Returns how many of the following nonces the transaction reserves for its batch.
@@ -89,14 +88,15 @@ mod tests {
                     fee_account: AccountId(0),
                 };
                 let mut body = TransactionBody::new(envelope, ShortList::default(), instruction.clone());
-                add_client_fields(&mut body, generate_salt(), count, prefers_fields);
+                add_client_fields(&mut body, count, prefers_fields);
+                add_marker(&mut body, FIRST_SALT + 1);
                 let (id, bytes) = body.encode_signed(&ChainId::ZERO, |_, _| Zeroable::zeroed());
                 SignedTransaction { id, envelope, bytes: bytes.into() }
             };
             let transactions = [0, 0, 2047].map(sign_body);
             assert_eq!(transactions.each_ref().map(SignedTransaction::get_reserved_count), [0, 0, 2047]);
             assert_eq!(transactions[0].bytes[0], expected_version);
-            assert_ne!(transactions[0].get_salt(), transactions[1].get_salt());
+            assert_eq!([1, 2].map(|offset| transactions[2].has_marker(FIRST_SALT + offset)), [true, false]);
             assert_ne!(transactions[0].id, transactions[1].id);
         }
     }

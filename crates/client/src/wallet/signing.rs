@@ -14,7 +14,7 @@ use mesa_types::{
 };
 
 use super::Wallet;
-use super::client_fields::{add_client_fields, generate_salt};
+use super::client_fields::{add_client_fields, add_marker};
 use crate::{ClientError, Draft, SignedTransaction, Signer, authorize_transactions};
 
 /// Those of an exit with seven guardians.
@@ -239,8 +239,10 @@ impl Wallet {
         let mut body = TransactionBody::new(envelope, cosigners, instruction);
         body.is_sponsored = sponsor.is_some();
         if let Some(count) = reserved_count {
-            let salt = self.salt.unwrap_or_else(generate_salt);
-            add_client_fields(&mut body, salt, count, self.client.get_options().uses_transaction_version_3);
+            add_client_fields(&mut body, count, self.client.get_options().uses_transaction_version_3);
+            if let Some(marker) = self.marker {
+                add_marker(&mut body, marker);
+            }
         }
         body.envelope.fee = body.compute_required_fee(LATEST_RULES_VERSION, min_fee).max(hold_fee);
         body

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use mesa_types::{ChainId, Code, TransactionId};
+use mesa_types::{ChainId, TransactionId};
 
 use super::{Binding, Store, build_checkpoint_insertion, encode_json, encode_text};
 use crate::QueueError;
@@ -10,11 +10,11 @@ use crate::database::Parameter::{self, Integer};
 use crate::database::Statement;
 
 impl Store {
-    /// Returns the store's salt and its first unchecked nonce. A store of 0.4.0 starts at `chain_nonce`.
+    /// Returns the store's marker and its first unchecked nonce. A store of 0.4.0 starts at `chain_nonce`.
     pub(crate) async fn open_checkpoint(&self, chain_nonce: u64) -> Result<(u32, u64), QueueError> {
         loop {
             match self.0.fetch_rows::<(i64, i64)>(Statement::new("read_checkpoint", [])).await?.pop() {
-                Some((salt, nonce)) => return Ok((salt as u32, nonce as u64)),
+                Some((marker, nonce)) => return Ok((marker as u32, nonce as u64)),
                 None => self.0.execute_statement(build_checkpoint_insertion(chain_nonce)).await?,
             };
         }
@@ -74,13 +74,12 @@ impl Store {
         chain_nonce: u64,
         paid_ids: &BTreeSet<&str>,
     ) -> Result<(), QueueError> {
-        let (row_id, codes) = (TransactionId(rand::random()), vec![Code::Applied; paid_ids.len()]);
+        let row_id = TransactionId(rand::random());
         let payments = Vec::from_iter(paid_ids.iter().map(|payment_id| [*payment_id, "", ""]));
-        let row = [encode_text(row_id), encode_json(codes), encode_text("forgotten"), encode_json(paid_ids)];
         let statements = vec![
             Statement::new("revoke_lease", []),
             Statement::new("insert_payments", [encode_json(payments), encode_text(chain_id)]),
-            Statement::new("insert_rejection", row),
+            Statement::new("insert_forgotten_row", [encode_text(row_id), encode_json(paid_ids)]),
             Statement::new("bind_forgotten_payments", [encode_json(paid_ids), encode_text(row_id)]),
             Statement::new("resume_queue", [Integer(chain_nonce as i64)]),
         ];

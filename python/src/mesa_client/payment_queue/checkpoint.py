@@ -1,24 +1,28 @@
 """Stops the queue if its store has lost an executed transaction, as after a restore from a backup.
 
-All transactions of a store have its salt. The checkpoint is the wallet's nonce up to which the store is known
-to have each executed one. A new dispatcher proves the later nonces before it signs.
+All transactions of a store have its marker. The checkpoint is the wallet's nonce up to which the store is
+known to have each executed one. A new dispatcher proves the later nonces before it signs.
 """
 
 import asyncio
 import contextlib
-from collections.abc import Iterable
+import logging
+import time
+from collections.abc import Callable, Iterable
 
 from ..errors import MesaError, RpcError
 from ..models import is_trade_nonce
-from ..transactions import read_salt
+from ..transactions import SignedTransaction, has_marker
 from ..wallet import Wallet
-from .errors import StoreError, StoreIncompleteError
+from .errors import StoreIncompleteError
 from .progress import Progress
 from .round import decode_transaction
 from .store import Execution, Resolutions, Store
 
 _CONCURRENT_PROOFS = 64
 _CHECKPOINT_SECONDS = 5
+
+_logger = logging.getLogger(__package__)
 
 
 async def read_wallet_nonce(wallet: Wallet) -> int:
@@ -34,43 +38,60 @@ async def _check_ids(store: Store, executed_ids: list[str]) -> None:
         raise StoreIncompleteError(missing_id)
 
 
+async def _prove_transaction(wallet: Wallet, nonce: int) -> SignedTransaction | None:
+    """Returns `None` if no node that answers has the history of `nonce`."""
+    try:
+        return (await wallet.client._prove_nonce_on_any_chain(wallet.id, nonce, retries_history=False))[0]
+    except RpcError as error:
+        if error.name != "history_unavailable":
+            raise
+    return None
+
+
 async def _check_nonces(wallet: Wallet, store: Store, nonces: Iterable[int]) -> None:
-    """Stops the queue if one of `nonces` was consumed by a transaction of the store that the store lacks."""
-    nonces = list(nonces)
+    """Stops the queue if one of `nonces` was consumed by a transaction of the store that the store lacks.
+
+    It skips pruned transactions, which are no evidence of a restore.
+    """
+    nonces, marker = list(nonces), wallet._marker
+    assert marker is not None
     for start in range(0, len(nonces), _CONCURRENT_PROOFS):
-        try:
-            proofs = await asyncio.gather(
-                *(
-                    wallet.client._prove_nonce_on_any_chain(wallet.id, nonce)
-                    for nonce in nonces[start : start + _CONCURRENT_PROOFS]
-                )
-            )
-        except RpcError as error:
-            if error.name != "history_unavailable":
-                raise
-            raise StoreError(
-                f"it cannot be checked against the wallet's transactions from nonce {nonces[start]} "
-                f"({error}); list an archive or, if the store has lost no commit, call resume_store"
-            ) from error
-        await _check_ids(store, [item.id for item, _ in proofs if read_salt(item) == wallet._salt])
+        chunk = nonces[start : start + _CONCURRENT_PROOFS]
+        transactions = await asyncio.gather(*(_prove_transaction(wallet, nonce) for nonce in chunk))
+        if None in transactions:
+            nonce = chunk[transactions.index(None)]
+            _logger.warning("the payment queue's restore check skips pruned transactions: nonce %d", nonce)
+        await _check_ids(store, [item.id for item in transactions if item and has_marker(item, marker)])
+
+
+async def _advance_checkpoint(
+    wallet: Wallet, store: Store, chain_nonce: int, report_progress: Callable[[], None]
+) -> None:
+    """Checks the nonces from the checkpoint up to `chain_nonce`, and raises the checkpoint."""
+    _, checked_nonce = await store.open_checkpoint(chain_nonce)
+    for start in range(checked_nonce, chain_nonce, _CONCURRENT_PROOFS):
+        end = min(start + _CONCURRENT_PROOFS, chain_nonce)
+        await _check_nonces(wallet, store, range(start, end))
+        await store.raise_checkpoint(end)
+        report_progress()
 
 
 async def check_store(wallet: Wallet, store: Store, progress: Progress) -> None:
-    """Checks the nonces from the checkpoint on, and gives `wallet` the store's salt."""
+    """Checks the nonces from the checkpoint on, and gives `wallet` the store's marker."""
     chain_nonce = await read_wallet_nonce(wallet)
-    wallet._salt, checked_nonce = await store.open_checkpoint(chain_nonce)
+    wallet._marker, _ = await store.open_checkpoint(chain_nonce)
     if (binding := store.last_binding) and await store.find_missing_id([binding.transaction_id]):
         # It may be pending. A worker of 0.4.0 also deletes a transaction that cannot execute.
         resolution = await wallet.cancel_transaction(decode_transaction(wallet.client, binding))
         if resolution.receipt and resolution.receipt.id == binding.transaction_id:
             await _check_ids(store, [binding.transaction_id])
         store.last_binding, chain_nonce = None, await read_wallet_nonce(wallet)
-    for start in range(checked_nonce, chain_nonce, _CONCURRENT_PROOFS):
-        end = min(start + _CONCURRENT_PROOFS, chain_nonce)
-        await _check_nonces(wallet, store, range(start, end))
-        await store.raise_checkpoint(end)
+
+    def report_progress() -> None:
         progress.finish_step()
         progress.start_step()
+
+    await _advance_checkpoint(wallet, store, chain_nonce, report_progress)
 
 
 async def check_round(wallet: Wallet, store: Store, resolutions: Resolutions) -> int:
@@ -90,9 +111,20 @@ async def check_round(wallet: Wallet, store: Store, resolutions: Resolutions) ->
 
 
 async def follow_other_payers(wallet: Wallet, store: Store) -> None:
-    """Only this worker signs for the store during its lease, so other payers' nonces need no proof."""
+    """Raises the checkpoint over other payers' nonces.
+
+    Only this worker signs for the store during its lease, so they need a proof only until each forgotten
+    transaction of an earlier lease has executed or expired.
+    """
+    expiry_time, needs_proofs = time.monotonic() + wallet.client.endpoints.options.transaction_lifetime, True
     while True:
         await asyncio.sleep(_CHECKPOINT_SECONDS)
-        # After a failure, the next dispatcher proves more nonces.
+        has_expired = time.monotonic() >= expiry_time
+        # After a failure, the next iteration or the next dispatcher covers more nonces.
         with contextlib.suppress(MesaError):
-            await store.raise_checkpoint(await read_wallet_nonce(wallet))
+            nonce = await read_wallet_nonce(wallet)
+            if needs_proofs:
+                await _advance_checkpoint(wallet, store, nonce, lambda: None)
+                needs_proofs = not has_expired
+            else:
+                await store.raise_checkpoint(nonce)

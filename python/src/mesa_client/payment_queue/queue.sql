@@ -57,7 +57,7 @@ CREATE INDEX mesa_transaction_revisions ON mesa_transactions (revision)
 
 -- name: insert_checkpoint
 -- The checkpoint is a row that no query of version 0.4.0 selects, so both versions can share a store.
--- Its `slot` is the salt of this store's transactions. The store has each of them that executed with a nonce below
+-- Its `slot` is the marker of this store's transactions. The store has each of them that executed with a nonce below
 -- its `height`. Its `recovery_status` is the id of one that it lacks, which stops the queue, or is empty.
 INSERT INTO mesa_transactions (transaction_id, chain_id, revision, slot, height, payment_ids)
 VALUES ('checkpoint', '', -2, $1, $2, '[]') ON CONFLICT DO NOTHING
@@ -78,6 +78,11 @@ UPDATE mesa_transactions SET recovery_status = $1 WHERE transaction_id = 'checkp
 
 -- name: resume_queue
 UPDATE mesa_transactions SET recovery_status = '', height = $1 WHERE transaction_id = 'checkpoint'
+
+-- name: insert_forgotten_row
+-- Its `encoding` has the payment ids. Version 0.4.0 would report those in `payment_ids` as lost, and advise new ids.
+INSERT INTO mesa_transactions (transaction_id, chain_id, revision, slot, height, codes, recovery_status, payment_ids, encoding)
+SELECT $1, chain_id, revision, 0, 0, '[]', 'forgotten', '[]', $2 FROM mesa_queue
 
 -- name: bind_forgotten_payments
 UPDATE mesa_payments SET transaction_id = $2 WHERE payment_id {in_list} AND NOT EXISTS (
@@ -110,11 +115,15 @@ SELECT value ->> 0, value ->> 1, value ->> 2, $2 FROM {rows} WHERE true ON CONFL
 SELECT payment_id, instruction, transaction_id FROM mesa_payments WHERE payment_id {in_list}
 
 -- name: read_outcomes
-SELECT transaction_id, chain_id, slot, height, codes, recovery_status, payment_ids FROM mesa_transactions
+SELECT transaction_id, chain_id, slot, height, codes, recovery_status,
+    CASE WHEN recovery_status = 'forgotten' THEN encoding ELSE payment_ids END
+FROM mesa_transactions
 WHERE transaction_id {in_list} AND codes IS NOT NULL
 
 -- name: read_new_outcomes
-SELECT transaction_id, chain_id, slot, height, codes, recovery_status, payment_ids FROM mesa_transactions
+SELECT transaction_id, chain_id, slot, height, codes, recovery_status,
+    CASE WHEN recovery_status = 'forgotten' THEN encoding ELSE payment_ids END
+FROM mesa_transactions
 WHERE revision > $1 AND revision <= $2
 
 -- name: acquire_lease

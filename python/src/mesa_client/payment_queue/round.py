@@ -32,7 +32,8 @@ def group_payments(rows: list[PaymentRow], cosigner_count: int, *, uses_batches:
             groups.append((row.decode_instruction(), [row.payment_id]))
     for from_account, payments in transfers.items():
         payment_ids = iter(payments)
-        for batch in split_payments(from_account, payments.values(), cosigner_count):
+        # The bytes of one more cosigner leave room for the store's marker.
+        for batch in split_payments(from_account, payments.values(), cosigner_count + 1):
             groups.append((batch, list(itertools.islice(payment_ids, count_payments(batch)))))
     return groups
 

@@ -165,7 +165,7 @@ class Store:
         return state
 
     async def open_checkpoint(self, chain_nonce: int) -> tuple[int, int]:
-        """Returns the salt and the first unchecked nonce. A store of 0.4.0 starts at `chain_nonce`."""
+        """Returns the marker and the first unchecked nonce. A store of 0.4.0 starts at `chain_nonce`."""
         while not (rows := await self.database.fetch_rows("read_checkpoint")):
             await self.database.execute_statement("insert_checkpoint", generate_salt(), chain_nonce)
         return rows[0][0], rows[0][1]
@@ -200,12 +200,11 @@ class Store:
         """Ends each of `paid_ids` that has no outcome, and moves the checkpoint to `chain_nonce`."""
         row_id, encoded_ids = secrets.token_hex(32), _encode_json(paid_ids)
         payments = _encode_json([(payment_id, "", "") for payment_id in paid_ids])
-        codes = _encode_json(["applied"] * len(paid_ids))
         await self.database.commit_statements(
             [
                 Statement("revoke_lease"),
                 Statement("insert_payments", (payments, self.chain_id)),
-                Statement("insert_rejection", (row_id, codes, "forgotten", encoded_ids)),
+                Statement("insert_forgotten_row", (row_id, encoded_ids)),
                 Statement("bind_forgotten_payments", (encoded_ids, row_id)),
                 Statement("resume_queue", [chain_nonce]),
             ]
@@ -272,7 +271,11 @@ class Store:
         )
 
     async def acquire_lease(self, revision: int) -> bool:
-        """Takes the lease if the store is still at `revision` and on this chain."""
+        """Takes the lease if the store is still at `revision` and on this chain.
+
+        Each lease has a new token, so that a store that is restored to an earlier lease ends the current one.
+        """
+        self.lease_token = secrets.token_hex(16)
         return (
             await self.database.execute_statement("acquire_lease", self.lease_token, revision, self.chain_id)
             == 1
