@@ -20,4 +20,21 @@ Each of the first runs also timed another wallet's payments beside [failing orde
 | 50,000 `fok` orders a second at a validator | 1.11, 1.51, 1.87 | 0.03, 0.02, 0.03 |
 | 9,000 atomic batches a second | 6.25, 3.29, 4.49 | 0.02, 0.02, 0.03 |
 
-Not measured: gateways, private nodes, payouts, the queue, and the read-back of the history store.
+## Gateways, payouts and the queue
+
+Commits 5375cf57 and 352bc236 ran alternately, three times each, on the same kind of machine. The benchmark had 4 validators, 50,000 tx/s for 12 s, 3M wallets and 20M accounts, and confirmed every transaction without a violation. The other rows are from `payout_time.py` and `queue_time.sh`.
+
+| | 5375cf57 | 352bc236 |
+| --- | --- | --- |
+| Confirmation p99, ms | 25.3, 26.8, 25.6 | 26.0, 26.7, 25.5 |
+| Finalization p99, ms | 352, 355, 353 | 352, 355, 351 |
+| A validator's CPU time per transaction, µs | 51.4, 54.6, 52.0 | 52.2, 55.2, 51.2 |
+| Confirmation p99 through two gateways, ms | 32.8, 32.0, 31.3 | 33.2, 34.2, 31.9 |
+| A gateway's CPU time per transaction, µs | 53.6, 53.0, 50.7 | 55.5, 57.2, 52.0 |
+| A payout to 100,000 payees, s | 2.2, 2.1, 2.2 | 6.3, 6.4, 6.1 |
+| The p99 that the queue adds at 1,000 payments/s with PostgreSQL, ms | 12, 11, 11 | 32, 26, 32 |
+| The same with SQLite | 25, 22, 21 | 33, 26, 31 |
+
+The payout's cost is that of [sending one batch at a time](bugs/payout-misses-payment-during-run.md). The queue's fixes were measured only together.
+
+Not measured: private nodes, the history store's read-back, and its worker process.

@@ -7,3 +7,5 @@ A model that read the manual listed them as possibly fixable. No code was change
 **An index that lacks an old id makes `getTransaction` return null.** Damage does not cause that, because every page has a checksum. It takes a bug in the indexing or a [dishonest writer](store-forges-records.md). No result hash covers the set of ids, so a check of an absence must read every block or a second complete index. The check keeps such a set for recent ids, and every id passes through the same indexing while it is recent. Whether a payment may be repeated depends on its nonce, and not on this index.
 
 **An index that lacks postings whose sum is zero, or the records of a search,** has the same causes. An account's state has only its balance, which is equal with and without those postings, and the state has nothing at all about references or past fills. A counter of postings in each account would show the first case, but changes the rules and the state of every account. The samples remain the only check.
+
+**Second reading.** A model tester of storage accepted the third argument, and weakened the others. A gateway could wait for the store until `min_free_disk_bytes`, which nobody has tried. Merges, rebuilds and the store's index handle an id after it is recent, and the check covers only ids that someone queries. A payout without its state directory relies on the history's search, and not on a nonce.

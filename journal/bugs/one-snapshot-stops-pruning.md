@@ -6,3 +6,4 @@
 - **Considered, but not built.** Pruning up to the newest diff only delays the end, because no snapshot follows the 32nd diff. Deleting the only snapshot first loses the pruned chain if all validators lose power. A fix must fold the diffs into the full file in place, with a redo record, although its tables move as they grow.
 - **Remedy.** Provide the space of two full snapshots.
 - **Test.** `known_issue_pruning_stops_on_a_disk_that_fits_only_one_full_snapshot`.
+- **Second reading.** Folding in place may be unnecessary. Unless `prunes_without_archive` is set, a store or an archive has the pruned blocks, and the new snapshot could be staged in the store.

@@ -11,3 +11,5 @@
 What can be checked is checked even under the option: the payer's own transactions [by nonce](payout-misses-omitted-payment.md), the running balance, and the search on every other listed node. Without the option, the payout refuses.
 
 **Test.** `second_node_reveals_a_payment_that_a_trusted_node_omits`.
+
+**Second reading.** A model tester of the libraries agreed that no practical fix exists without a new rules version.
