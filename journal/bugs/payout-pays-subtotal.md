@@ -16,7 +16,9 @@ Of 500 files with uniformly random amounts, the rule refused none with 10 rows u
 A model tester of that rule had 49.99, 50.00 and 99.99 refused, and three thirds before 1,000.00, because real amounts are not uniform. A round sum is now a payment, and the divisor is also computed with prices rounded up.
 The tester also had an inner subtotal of two salaries of 1,234.56 paid. That stays a limit. Refusing every inner sum with an unround divisor would refuse files of one rate times small quantities, such as dividends, in which most rows can be such a sum.
 
-**Tests.** `label_word_or_sum_alone_is_a_payment`, `total_row_with_an_unknown_label_and_its_own_address_is_refused`, `few_files_have_an_inner_sum_by_chance`.
+**A first group of one row.** A model tester had every subtotal of 555.10, `Razem` 555.10, 134.90, 245.95, `Razem` 380.85 accepted. A sum needed two terms, so no first group was found, and the exception for prices covered the rest. The tester also refuted that this has no fix: two rows with one text, each with the sum of the rows since the previous one, are evidence that needs no divisor. They now need `--not-total`, unless every group has one row.
+
+**Tests.** `subtotals_after_a_group_of_one_row_are_refused`, `label_word_or_sum_alone_is_a_payment`, `total_row_with_an_unknown_label_and_its_own_address_is_refused`, `few_files_have_an_inner_sum_by_chance`.
 
 ## What has no fix
 

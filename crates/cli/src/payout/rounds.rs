@@ -116,6 +116,8 @@ enum Contention {
 
 struct RoundReport {
     contention: Contention,
+    /// The rows whose nonces were still unconsumed when the round's expiry ended it.
+    late_row_count: usize,
     /// The nonce after the round.
     end_nonce: u64,
     /// The start of the block of its last transaction, with `end_nonce`, if all of them have applied.
@@ -178,10 +180,11 @@ impl Rounds<'_> {
                 true => self.later_payments.check_new_blocks(&paid, &unpaid, self.journal).await,
                 false => Ok(()),
             };
-            let RoundReport { contention, end_nonce, checkpoint, duration } = match (result, check_result) {
-                (Err(error), Err(check_error)) => return Err(check_error.context(format!("{error:#}"))),
-                (result, check_result) => check_result.and(result)?,
-            };
+            let RoundReport { contention, late_row_count, end_nonce, checkpoint, duration } =
+                match (result, check_result) {
+                    (Err(error), Err(check_error)) => return Err(check_error.context(format!("{error:#}"))),
+                    (result, check_result) => check_result.and(result)?,
+                };
             next_nonce = end_nonce;
             if let Some(checkpoint) = checkpoint {
                 self.later_payments.set_checkpoint(checkpoint);
@@ -193,7 +196,7 @@ impl Rounds<'_> {
                     0
                 }
                 // An occasional payer does not justify sending payments together.
-                _ if noop_count == 0 && 2 * paid_count >= row_count => 0,
+                _ if noop_count == 0 && 2 * paid_count >= row_count - late_row_count => 0,
                 (_, Contention::Absorbed(count)) => (2 * count).clamp(MIN_NOOP_COUNT, MAX_NOOP_COUNT),
                 (_, Contention::Superseded) => (2 * noop_count).clamp(MIN_NOOP_COUNT, MAX_NOOP_COUNT),
             };
@@ -237,8 +240,9 @@ impl Rounds<'_> {
         let transactions = wallet.sign_batch(instructions).await?;
         let (first_nonce, start_time) = (transactions[0].envelope.nonce, Instant::now());
         let end_nonce = first_nonce + transactions.len() as u64;
-        let build_report = |contention, checkpoint| RoundReport {
+        let build_report = |contention, late_row_count, checkpoint| RoundReport {
             contention,
+            late_row_count,
             end_nonce,
             checkpoint,
             duration: start_time.elapsed(),
@@ -252,13 +256,13 @@ impl Rounds<'_> {
             }
         };
         let Some(first_index) = first_index.filter(|index| *index < transactions.len()) else {
-            return Ok(build_report(Contention::Superseded, None));
+            return Ok(build_report(Contention::Superseded, 0, None));
         };
         let first_attempt = self.journal.get_state().attempts.len();
         self.record_payments(&transactions[noop_count..], &payment_counts, unpaid)?;
-        let mut results = match noop_count {
+        let (mut results, late_row_count) = match noop_count {
             0 => self.send_sequentially(wallet, &transactions, &payment_counts, &unpaid[..row_count]).await?,
-            _ => self.send_transactions(wallet, &transactions[first_index.min(noop_count)..]).await?,
+            _ => (self.send_transactions(wallet, &transactions[first_index.min(noop_count)..]).await?, 0),
         };
         applied_count += count_applied(&results);
         results.drain(..noop_count.saturating_sub(first_index));
@@ -278,20 +282,20 @@ impl Rounds<'_> {
         } else {
             Contention::Expired
         };
-        Ok(build_report(contention, checkpoint))
+        Ok(build_report(contention, late_row_count, checkpoint))
     }
 
     /// Sends each of `transactions`, which pay the `unsent` rows, once the preceding nonces are consumed by transactions
-    /// that paid none of the remaining rows. Returns the results of those that were sent, and journals the end of the
-    /// others, which need no `noop`.
+    /// that paid none of the remaining rows. Returns the results of those that were sent, and
+    /// [`RoundReport::late_row_count`]. Journals the end of the others, which need no `noop`.
     async fn send_sequentially(
         &mut self,
         wallet: &Wallet,
         transactions: &[SignedTransaction],
         payment_counts: &[usize],
         mut unsent: &[Transfer<'_>],
-    ) -> anyhow::Result<Vec<(Outcome, Option<Resolution>)>> {
-        let (mut results, mut unsent_endings) = (Vec::new(), Vec::new());
+    ) -> anyhow::Result<(Vec<(Outcome, Option<Resolution>)>, usize)> {
+        let (mut results, mut unsent_endings, mut first_late_nonce) = (Vec::new(), Vec::new(), u64::MAX);
         let mut next_nonce = Some(transactions[0].envelope.nonce);
         for (transaction, payment_count) in transactions.iter().zip(payment_counts) {
             let nonce = transaction.envelope.nonce;
@@ -309,16 +313,24 @@ impl Rounds<'_> {
                 [.., (Outcome::Superseded, _)] => self.find_searched_nonce(wallet, nonce, unsent).await.ok(),
                 _ => None,
             };
-            if next_nonce.is_some() {
+            if matches!(results.last(), Some((Outcome::Expired, _))) {
+                first_late_nonce = nonce;
+            }
+            if let Some(unconsumed_nonce) = next_nonce {
                 let slot = wallet.get_client().estimate_slot_after(EXPIRY_MARGIN).await;
-                next_nonce =
-                    next_nonce.filter(|_| slot.is_ok_and(|slot| slot < transaction.envelope.expiry_slot));
+                if !slot.is_ok_and(|slot| slot < transaction.envelope.expiry_slot) {
+                    (next_nonce, first_late_nonce) = (None, unconsumed_nonce);
+                }
             }
         }
         if !unsent_endings.is_empty() {
             self.journal.record_resolutions(&unsent_endings)?;
         }
-        Ok(results)
+        let late_counts = transactions
+            .iter()
+            .zip(payment_counts)
+            .filter(|(transaction, _)| transaction.envelope.nonce >= first_late_nonce);
+        Ok((results, late_counts.map(|(_, count)| (*count).max(1)).sum()))
     }
 
     /// Returns the wallet's next nonce, and proves that no payment before it matches one of the `unsent` rows.

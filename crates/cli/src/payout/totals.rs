@@ -187,6 +187,26 @@ fn find_sum_lines(rows: &[&RowShape]) -> Vec<u64> {
     lines
 }
 
+/// Lists the lines of `rows`, which have one asset, that end the first groups with one text and each group's sum. A
+/// group may have one row, unless all have.
+fn find_group_sum_lines(rows: &[&RowShape]) -> Vec<u64> {
+    // By `text_hash`: the sum up to the last group's end, and the index of each group's end.
+    let (mut groups, mut sum) = (HashMap::<u64, (u128, Vec<usize>)>::new(), 0);
+    for (index, row) in rows.iter().enumerate() {
+        let start_sum = groups.get(&row.text_hash).map_or(0, |(end_sum, _)| *end_sum);
+        if index > 0 && row.amount == sum - start_sum && row.text_hash != rows[index - 1].text_hash {
+            let (end_sum, end_indexes) = groups.entry(row.text_hash).or_default();
+            *end_sum = sum + row.amount;
+            end_indexes.push(index);
+        }
+        sum += row.amount;
+    }
+    let end_indexes = groups.into_values().map(|(_, end_indexes)| end_indexes);
+    let subtotals =
+        end_indexes.filter(|indexes| matches!(indexes[..], [_, .., last] if last >= 2 * indexes.len()));
+    subtotals.flatten().map(|index| rows[index].line).collect()
+}
+
 /// Rounds up an amount that ends as the prices 49.99 and 19.95 do.
 fn round_price(amount: u128) -> u128 {
     if matches!(amount % 100, 90 | 95 | 99) { amount.next_multiple_of(100) } else { amount }
@@ -250,6 +270,7 @@ pub fn find_total_rows(rows: &[RowShape], confirmed_lines: &[u64]) -> Vec<(u64, 
         // A total may also precede its rows.
         for _ in 0..2 {
             lines.extend(find_sum_lines(&rows).into_iter().chain(find_inner_sum_lines(&rows)));
+            lines.extend(find_group_sum_lines(&rows));
             rows.reverse();
         }
     }
@@ -325,6 +346,18 @@ mod tests {
             ("A,7,10;B,8,20;C,6,30;D,5,1;Yhteensä,9,61", &[6]),
             ("A,7,10;B,8,20;Toplam,9,30;C,6,1;D,5,3;Toplam,9,4;E,4,2", &[4, 7]),
             ("Toplam,9,30;A,7,10;B,8,20;Toplam,9,4;C,6,1;D,5,3", &[2, 5]),
+        ] {
+            assert_eq!(find_refused_lines(rows, &[]), expected, "{rows}");
+            assert_eq!(find_refused_lines(rows, expected), [0; 0], "{rows}");
+        }
+    }
+
+    #[test]
+    fn subtotals_after_a_group_of_one_row_are_refused() {
+        for (rows, expected) in [
+            ("A,7,55510;Razem,9,55510;B,8,123456;C,6,123456;Razem,9,246912", &[3, 6][..]),
+            ("A,7,55510;Razem,9,55510;B,8,13490;C,6,24595;Razem,9,38085;D,5,7;Razem,9,7", &[3, 6, 8]),
+            ("A,7,10;B,8,10;A,7,25;B,8,25", &[]),
         ] {
             assert_eq!(find_refused_lines(rows, &[]), expected, "{rows}");
             assert_eq!(find_refused_lines(rows, expected), [0; 0], "{rows}");

@@ -172,11 +172,16 @@ fn expired_transfer_resolves_as_its_repetition_on_another_machine() {
 
 #[test]
 fn expired_capture_resolves_only_as_a_capture_with_its_reference_or_none() {
-    for (reference, expected) in [("HOTEL", "applied"), ("", "applied"), ("MINIBAR", "superseded")] {
+    for (option, reference, expected) in [
+        ("--reference HOTEL", "HOTEL", "applied"),
+        ("--reference HOTEL", "", "applied"),
+        ("--reference HOTEL", "MINIBAR", "superseded"),
+        ("", "MINIBAR", "superseded"),
+    ] {
         let shell = Shell::start(1);
-        shell.run_text(
-            "hold place --key bob --to alice --amount 100 --asset EUR --reference HOTEL --expires-in 1h",
-        );
+        shell.run_text(&format!(
+            "hold place --key bob --to alice --amount 100 --asset EUR --expires-in 1h {option}"
+        ));
         interrupt_expired(&shell, "hold capture --key alice --from bob --id 0 --amount 40 --keep-remainder");
         let (runtime, wallet) = crate::payouts::other_payers::open_wallet(&shell);
         let (from, to) = (AccountId(7), AccountId(4));

@@ -181,9 +181,9 @@ fn check_unreadable_output(restricted_name: &str) {
     std::os::unix::fs::symlink("logs/rows", shell.directory.path().join("rows")).unwrap();
     let (path, mut output) = (shell.directory.path().join(restricted_name), open_rows(&shell));
     let set_mode = |mode| std::fs::set_permissions(&path, Permissions::from_mode(mode)).unwrap();
-    let run_export = || {
+    let run_export = |output: std::fs::File| {
         let (export, mut command) = (shell.build_command(EXPORT), Command::new("setpriv"));
-        command.stdout(open_rows(&shell));
+        command.stdout(output);
         // Root reads any file unless it lacks these capabilities.
         if path.metadata().unwrap().uid() == 0 {
             command.arg("--bounding-set=-dac_override,-dac_read_search");
@@ -197,13 +197,23 @@ fn check_unreadable_output(restricted_name: &str) {
     };
     for _ in 0..2 {
         send_payment(&shell);
-        assert_eq!(run_export(), "");
+        assert_eq!(run_export(open_rows(&shell)), "");
         assert_eq!(shell.read_file("rows"), shell.run_text("export postings"));
     }
     let committed = shell.read_file("rows");
     output.write_all(b"foreign\n").unwrap();
-    assert!(run_export().contains(&format!("move all after the first {} elsewhere", committed.len())));
+    assert!(
+        run_export(open_rows(&shell))
+            .contains(&format!("move all after the first {} elsewhere", committed.len()))
+    );
     assert_eq!(shell.read_file("rows"), format!("{committed}foreign\n"));
+    if path.is_dir() {
+        output.set_len(committed.len() as u64).unwrap();
+        std::fs::remove_file(path.join("rows")).unwrap();
+        send_payment(&shell);
+        let error = run_export(output);
+        assert!(error.contains("the output was replaced or truncated"), "{error}");
+    }
 }
 
 /// The descriptor stands for one that another user opened. Root could open the file again, so the test checks its offset.

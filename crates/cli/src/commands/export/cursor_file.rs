@@ -188,7 +188,7 @@ impl CursorFile {
         let metadata = self.output.metadata()?;
         let is_named = match std::fs::metadata(&self.output_path) {
             Err(error) if error.kind() == std::io::ErrorKind::PermissionDenied => {
-                read_file_path(&self.output)? == self.output_path
+                metadata.nlink() > 0 && read_file_path(&self.output)? == self.output_path
             }
             named => named.is_ok_and(|named| get_identity(&named) == get_identity(&metadata)),
         };

@@ -4,8 +4,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use mesa_api::methods::{GetSlot, GetTransaction, GetWallet};
-use mesa_api::{Commitment, ReadOptions, Receipt};
-use mesa_client::{Client, Resolution, SignedTransaction, Wallet};
+use mesa_api::{Commitment, ErrorCode, HoldInfo, ReadOptions, Receipt};
+use mesa_client::{Client, ClientError, Resolution, SignedTransaction, Wallet};
 use mesa_types::{Code, Envelope, Instruction, Slot, Transaction, TransactionBody, TransactionId, WalletId};
 
 use super::{Attempt, FinalOutcome, Journal, JournalState, PENDING_EXTENSION, Record, StateDirectory};
@@ -82,6 +82,35 @@ fn get_capture_reference(instruction: &Instruction) -> Option<&[u8]> {
     }
 }
 
+/// Whether `other` has a reference that no repetition of the capture `own` can have. A repetition has its hold's
+/// reference or none.
+async fn has_distinct_reference(
+    client: &Client,
+    own: &Instruction,
+    other: &Instruction,
+) -> anyhow::Result<bool> {
+    let Some(reference) = get_capture_reference(other) else { return Ok(false) };
+    if let Some(own_reference) = get_capture_reference(own) {
+        return Ok(own_reference != reference);
+    }
+    let (Instruction::CaptureHold { from, to, hold_id, amount }
+    | Instruction::CaptureHoldPart { from, to, hold_id, amount, .. }) = *own
+    else {
+        return Ok(false);
+    };
+    match client.build_capture(&HoldInfo { from, to, hold_id, amount, expiry_slot: Slot(0) }, amount).await {
+        Ok(capture) => Ok(get_capture_reference(&capture) != Some(reference)),
+        // The other machine may have read the hold's reference before it was pruned.
+        Err(error)
+            if error.get_code() == Some(ErrorCode::HistoryUnavailable)
+                || matches!(error, ClientError::InvalidProof(_)) =>
+        {
+            Ok(false)
+        }
+        Err(error) => Err(error).context("cannot read the reference of the captured hold"),
+    }
+}
+
 /// Returns the instruction of `transaction` without its generated fields.
 fn decode_terms(transaction: &SignedTransaction) -> anyhow::Result<Instruction> {
     Ok(clear_generated_fields(Transaction::decode(&transaction.bytes)?.body.instruction))
@@ -133,13 +162,12 @@ impl JournalState {
             return Ok(None);
         };
         let own_instruction = Transaction::decode(&transaction.bytes)?.body.instruction;
-        // A repeated capture has its hold's reference or none.
-        let references =
-            get_capture_reference(&own_instruction).zip(get_capture_reference(&body.instruction));
-        if references.is_some_and(|(own, other)| own != other) {
+        let [instruction, terms] =
+            [body.instruction.clone(), own_instruction.clone()].map(clear_generated_fields);
+        if instruction == terms && has_distinct_reference(client, &own_instruction, &body.instruction).await?
+        {
             return Ok(None);
         }
-        let [instruction, terms] = [body.instruction, own_instruction].map(clear_generated_fields);
         for index in 0..instruction.get_payments().len() {
             if extract_transfer(&instruction, index).as_ref() == Some(&terms)
                 && superseding.get_payment_code(index)? == Code::Applied

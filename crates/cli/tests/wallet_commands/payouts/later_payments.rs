@@ -87,6 +87,17 @@ fn double_payment_of_a_killed_run_is_reported_once_by_the_next() {
 }
 
 #[test]
+#[should_panic(expected = "the double payment is not reported")]
+fn known_issue_rerun_omits_a_repetition_of_a_paid_row() {
+    let shell = Shell::start(1);
+    write_list(&shell, "pay.csv", &["2,1,EUR,a", "2,20,EUR,b"]);
+    interrupt_payout(&shell, "pay.csv", true);
+    shell.run_text("transfer --key alice --to bob --amount 1 --asset EUR --reference a --state-dir other");
+    let error = String::from_utf8(shell.build_command(PAY).output().unwrap().stderr).unwrap();
+    assert!(error.contains("May be paid twice: line 2:"), "the double payment is not reported: {error}");
+}
+
+#[test]
 fn resumed_row_is_not_sent_after_its_id_was_paid_with_the_amount_of_another_row() {
     let shell = Shell::start(1);
     shell.write_file("pay.csv", "to,amount,asset,payment_id\n2,1,EUR,P1\n2,20,EUR,P2\n2,300,EUR,P3\n");

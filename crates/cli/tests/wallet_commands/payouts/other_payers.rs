@@ -253,6 +253,36 @@ fn round_that_outlasts_its_expiry_is_continued() {
 }
 
 #[test]
+fn rows_that_the_expiry_leaves_unsent_do_not_make_a_payer_busy() {
+    /// By nonce. Each signs when it runs, because the first round outlasts a transaction's lifetime.
+    static COMMANDS: Mutex<BTreeMap<u64, std::process::Command>> = Mutex::new(BTreeMap::new());
+    let delay_submission = |_: &str, request: &mut Value| {
+        let mesa_api::encoding::Base64(bytes) =
+            serde_json::from_value(request["params"]["transactions"][0].clone()).ok()?;
+        let nonce = mesa_types::Transaction::decode(&bytes).ok()?.body.envelope.nonce;
+        let end_time = std::time::Instant::now() + Duration::from_millis(if nonce < 14 { 4000 } else { 0 });
+        if let Some(mut command) = COMMANDS.lock().unwrap().remove(&nonce) {
+            command.output().unwrap();
+        }
+        std::thread::sleep(end_time.saturating_duration_since(std::time::Instant::now()));
+        None
+    };
+    let shell = Shell::start(1);
+    // A round consumes at most 8 nonces before its expiry, so these are in two rounds.
+    let transfer = "transfer --key alice --to carol --amount 1 --asset EUR --state-dir other";
+    COMMANDS.lock().unwrap().extend([1, 9].map(|nonce| (nonce, shell.build_command(transfer))));
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    proxy.set_faults(Faults { intercept_request: Some(delay_submission), ..Faults::default() });
+    write_ascending_rows(&shell, 24);
+    shell.run_text(&format!("payout pay.csv --key alice --single-transfers --rpc {}", proxy.address));
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000300.00");
+    let submissions = proxy.list_parameters("submitAndWait");
+    let sizes =
+        Vec::from_iter(submissions.iter().map(|request| request["transactions"].as_array().unwrap().len()));
+    assert_eq!(sizes.iter().max(), Some(&1), "{sizes:?}");
+}
+
+#[test]
 fn payment_directly_before_the_reservation_stops_a_payout() {
     let instructions = [Instruction::Noop, Instruction::Noop, build_transfer(BOB_EUR, 300, "c")];
     let (summary, error, balance) = run_payout(&Shell::start(1), &ROWS, 0, &instructions);
