@@ -6,7 +6,9 @@
 
 **Cause.** [The check](restored-queue-store.md) ends at one node's nonce. The first round is superseded by the other payer's transaction, only that nonce is proven, and the wallet then adopts the current nonce.
 
-**No fix was built.** Two designs:
+**A fixed case.** One replayed proof sufficed, without another payer: the check read its own nonce, and the wallet signed with a newer one, so nothing was superseded. The check now reaches at least the nonce with which the wallet started (`test_one_replayed_proof_does_not_hide_a_restore`). By reading, the wallet can still adopt a later nonce while it resolves the backup's open transactions.
+
+**No fix was built for the rest.** Two designs:
 
 - Prove all skipped nonces before each round, until one executes. A busy payer could then supersede every round during its proofs.
 - If the first round of a lease is superseded, send only `noop`s until one executes. Its nonce is current whatever a node says, so check up to it, and then send payments. This seems sound.

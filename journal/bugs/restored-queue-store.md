@@ -18,7 +18,7 @@ Each store has a random marker, which all its transactions declare as a read, an
 | Check | Case |
 | --- | --- |
 | A new dispatcher proves each nonce from the checkpoint on, and looks up those with the marker | A restore with new workers, also across a disaster recovery, which lowers the checkpoint to the last kept nonce |
-| Each binding commits only if the store still has the worker's previous one. Otherwise the worker ends that transaction, and repeats the first check | A failover under a running worker, whose lease the replica still has |
+| Each binding commits only if the store still has the worker's previous one. Otherwise the worker ends that transaction, and repeats the first check | A failover that loses a transaction of the running worker, whose lease the replica still has |
 | A transaction that supersedes one of the queue is looked up too | A second copy of the store, such as the old primary |
 
 The stop is stored, so every worker fails its calls. `resume_store` ends it, and takes the ids that were paid. Without that list it would pay the ids that callers had submitted again before the stop.
@@ -29,11 +29,11 @@ Rejected:
 - A mark in some bits of the salt. Another program's random salt would match it, and two queues of one wallet would stop each other.
 - One salt for all transactions of a store. It was the first version, and [lost a payment](queue-restore-check-regressions.md).
 - Waiting for an archive if a nonce is pruned. It [stalled plain use](queue-restore-check-regressions.md).
-- Proving every foreign nonce during a lease. A busy payer would outrun the proofs. After one transaction lifetime, the lease holder instead raises the checkpoint every 5 s, because only it signs for the store.
+- Proving every foreign nonce during a lease. A busy payer would outrun the proofs. After one transaction lifetime, and at most 10 s and one chunk of proofs more, the lease holder instead raises the checkpoint every 5 s, because only it signs for the store.
 - Stopping when the revision falls. An idle queue would stop for a lost renewal, and a restore usually restarts the workers.
 - Waiting one transaction lifetime at each takeover, which would make a takeover last 30 s instead of 2 s.
 
-**Remaining limits.** No check sees a forgotten transaction that is still pending when its signer has gone, a pruned one, one of 0.4.0, or one from a store whose backup has no checkpoint yet. A node that [replays an old nonce](replayed-nonce-hides-queue-restore.md) can shorten the first check. The third then finds the first forgotten transaction, unless another payer's precedes it. Two copies that run together can each pay before one is superseded.
+**Remaining limits.** No check sees a forgotten transaction that is still pending when its signer has gone, a pruned one, one of 0.4.0, or one from a store whose backup has no checkpoint yet. A node that [replays an old nonce](replayed-nonce-hides-queue-restore.md) can shorten the first check. That check reaches at least the nonce with which the dispatcher's wallet started. The third finds a forgotten transaction only if it supersedes one of the queue. A [paused lease holder](paused-lease-holder-hides-queue-restore.md) misses the transactions of other workers. A skipped nonce is never checked again, because the checkpoint passes it. Two copies that run together can each pay before one is superseded.
 
 **Cost.** One more statement per recorded round, one proof of the nonce per takeover and per 5 s, and two lookups per superseded transaction. A new dispatcher needs two or three lookups for each transaction that others sent while no worker ran. Each transaction has 5 more bytes. A foreign transaction has the marker with a probability of 2^-32. The speed was not measured again.
 

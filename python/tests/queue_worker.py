@@ -1,6 +1,6 @@
 """A worker that pays bob from alice's wallet. `crates/queue/examples/queue_worker.rs` is the same in Rust.
 
-Usage: queue_worker.py {create,open,resume=PAID_ID} STORE KEY_FILE RPC_ADDRESS [OLD_ARCHIVE]
+Usage: queue_worker.py {create,open,resume=PAID_ID} STORE KEY_FILE RPC_ADDRESS[,...] [OLD_ARCHIVE]
 
 It prints `ready` or an error. Each input line is a JSON list of `[payment_id, amount, is_settlement]`, which
 it submits concurrently. It answers with a list of `[code or error, transaction_id, height]`.
@@ -37,7 +37,7 @@ async def run_worker(action: str, store: str, key_path: str, address: str, *old_
         trusts_node=True,
         old_archives=old_archives,
     )
-    async with await Client.connect(address, options) as client:
+    async with await Client.connect(address.split(","), options) as client:
         wallet = await Wallet.open(client, SigningKey.read_file(key_path))
         if action == "create":
             await PaymentQueue.create_store(wallet, store)

@@ -1,5 +1,6 @@
 """A queue's store loses commits. Each scenario runs with the workers of both languages."""
 
+import json
 from base64 import b64decode
 from dataclasses import replace
 from typing import Any
@@ -7,6 +8,7 @@ from typing import Any
 import pytest
 from conftest import Cluster, reserve_ports
 from known_issues import KnownIssueError, known_issue
+from test_faults import Proxy
 from test_faulty_validators import replace_with_error
 from test_payment_queue import PAYMENT, location, read_paid_amount
 from test_queue_scenarios import (
@@ -46,6 +48,31 @@ def has_nonce(message: Any, chain_id: str, nonce: int) -> bool:
     return (
         bool(record) and SignedTransaction.decode(chain_id, b64decode(record["transaction"])).nonce == nonce
     )
+
+
+def record_lookups(proxy: Proxy, first_kept_nonce: int = 0, *, is_permanent: bool = False) -> set[int]:
+    """Returns the nonces that `proxy` is asked for. It reports those below `first_kept_nonce` as pruned."""
+    nonces, request_nonces = set[int](), dict[int, int]()
+
+    def observe_request(request: Any) -> None:
+        if request["method"] == "getTransactionByNonce":
+            request_nonces[request["id"]] = nonce = int(request["params"]["nonce"])
+            nonces.add(nonce)
+
+    def deny_history(method: str, message: Any) -> None:
+        if method == "getTransactionByNonce" and request_nonces.get(message["id"], 0) < first_kept_nonce:
+            message.setdefault("result", None)
+            replace_with_error(message, 2005, "history_unavailable")
+            message["error"]["data"]["isPermanent"] = is_permanent
+
+    proxy.alter_request, proxy.alter_message = observe_request, deny_history
+    return nonces
+
+
+async def send_noops(wallet: Wallet, count: int) -> None:
+    await wallet._refresh_nonce()
+    for _ in range(count // 250):
+        await wallet.execute_instructions([instructions.noop()] * 250)
 
 
 def write_backup(store: str) -> None:
@@ -193,6 +220,134 @@ async def test_check_skips_only_pruned_transactions(
         async with replace(launcher, addresses=[proxy.address]).run_worker("open", location) as worker:
             assert (STOP_MESSAGE if is_restored else "applied") in (await worker.submit_payment("INV-2")).code
     assert await read_paid_amount(alice.client) == 2
+
+
+async def test_only_nonces_without_a_dispatcher_need_history(
+    launcher: Launcher, alice: Wallet, location: str
+) -> None:
+    """The node reports its history as permanently unavailable."""
+    async with launcher.run_worker("create", location) as worker:
+        await worker.submit_payment("INV-1")
+        await send_noop(alice)
+        await wait_until(lambda: read_checkpoint(location, "height") == "2")
+    async with run_proxy(launcher.addresses[0]) as proxy:
+        nonces = record_lookups(proxy, 4, is_permanent=True)
+        pruned = replace(launcher, addresses=[proxy.address])
+        async with pruned.run_worker("open", location) as worker:
+            assert (await worker.submit_payment("INV-2")).code == "applied"
+        assert not nonces & {0, 1}
+        await send_noop(alice)
+        async with pruned.run_worker("open", location) as worker:
+            assert (await worker.submit_payment("INV-3")).code == "applied"
+        assert 3 in nonces
+    assert await read_paid_amount(alice.client) == 3
+
+
+@needs_sqlite
+@pytest.mark.parametrize("is_permanent", [False, True], ids=["pruned", "permanent"])
+async def test_restore_is_found_behind_a_pruned_node(
+    launcher: Launcher, client: Client, location: str, is_permanent: bool
+) -> None:
+    async with launcher.run_worker("create", location) as worker:
+        write_backup(location)
+        await worker.submit_payment("INV-1")
+    restore_backup(location)
+    async with run_proxy(launcher.addresses[0]) as proxy:
+        record_lookups(proxy, 1, is_permanent=is_permanent)
+        addresses = [f"{proxy.address},{launcher.addresses[0]}"]
+        async with replace(launcher, addresses=addresses).run_worker("open", location) as worker:
+            assert STOP_MESSAGE in (await worker.submit_payment("INV-1")).code
+    assert await read_paid_amount(client) == 1
+
+
+@needs_sqlite
+async def test_check_samples_a_pruned_range(launcher: Launcher, alice: Wallet, location: str) -> None:
+    """The forgotten transaction is the first that is not pruned."""
+    await launcher.pay_once("create", location)
+    write_backup(location)
+    await send_noops(alice, 1250)
+    execute_sql(location, "UPDATE mesa_transactions SET height = 1251 WHERE transaction_id = 'checkpoint'")
+    async with launcher.run_worker("open", location) as worker:
+        await worker.submit_payment("INV-2")
+    await send_noops(alice, 250)
+    restore_backup(location)
+    async with run_proxy(launcher.addresses[0]) as proxy:
+        nonces = record_lookups(proxy, 1251)
+        async with replace(launcher, addresses=[proxy.address]).run_worker("open", location) as worker:
+            assert STOP_MESSAGE in (await worker.submit_payment("INV-2")).code
+    assert len(nonces) < 1000
+
+
+@needs_sqlite
+async def test_checkpoint_follows_a_payer_that_outruns_the_proofs(
+    launcher: Launcher, alice: Wallet, location: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The proofs last from 5 to 15 s of the lease, and a chunk of at most 256 takes 2 s or more."""
+    monkeypatch.setenv("MESA_TEST_LIFETIME_SECONDS", "5")
+    async with (
+        run_proxy(launcher.addresses[0]) as proxy,
+        replace(launcher, addresses=[proxy.address]).run_worker("create", location) as worker,
+    ):
+        await worker.submit_payment("INV-1")
+        nonces, proxy.delay_seconds = record_lookups(proxy), 1
+        await send_noops(alice, 2000)
+        await wait_until(lambda: int(read_checkpoint(location, "height")) > 2000)
+    assert len(nonces) < 2000
+
+
+@needs_sqlite
+async def test_one_replayed_proof_does_not_hide_a_restore(
+    launcher: Launcher, client: Client, location: str
+) -> None:
+    """The first proof gives the dispatcher its signing nonce. The node replays the second."""
+    request_keys, old_results = dict[int, str](), dict[str, Any]()
+    is_recording, read_count = True, 0
+
+    def observe_request(request: Any) -> None:
+        request_keys[request["id"]] = json.dumps([request["method"], request.get("params")], sort_keys=True)
+
+    def replay_proof(method: str, message: Any) -> None:
+        nonlocal read_count
+        if method in ("getAccountProof", "getStateProof") and "result" in message:
+            key = request_keys[message["id"]]
+            if is_recording:
+                old_results.setdefault(key, message["result"])
+            elif '"confirmed"' in key and key in old_results and (read_count := read_count + 1) == 2:
+                message["result"] = old_results[key]
+
+    async with run_proxy(launcher.addresses[0]) as proxy:
+        proxy.alter_request, proxy.alter_message = observe_request, replay_proof
+        faulty = replace(launcher, addresses=[proxy.address])
+        async with faulty.run_worker("create", location) as worker:
+            write_backup(location)
+            await worker.submit_payment("INV-1")
+        restore_backup(location)
+        is_recording = False
+        async with faulty.run_worker("open", location) as worker:
+            assert STOP_MESSAGE in (await worker.submit_payment("INV-1")).code
+    assert await read_paid_amount(client) == 1
+
+
+@known_issue
+@needs_sqlite
+async def test_known_issue_old_lease_holder_hides_a_restore(
+    launcher: Launcher, alice: Wallet, location: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A worker on a copy pays. The holder's store is then as after a pause, a takeover and a restore."""
+    monkeypatch.setenv("MESA_TEST_LIFETIME_SECONDS", "4")
+    async with launcher.run_worker("create", location) as worker:
+        monkeypatch.delenv("MESA_TEST_LIFETIME_SECONDS")
+        await worker.submit_payment("INV-0")
+        await send_noop(alice)
+        # The first periodic check starts after the lifetime, so it is the last one with proofs.
+        await wait_until(lambda: read_checkpoint(location, "height") == "2")
+        execute_sql(location, f"VACUUM INTO '{location}.2'")
+        await launcher.pay_once("open", f"{location}.2")
+        await wait_until(lambda: read_checkpoint(location, "height || recovery_status") != "2")
+    async with launcher.run_worker("open", location) as worker:
+        await worker.submit_payment("INV-1")
+    if await read_paid_amount(alice.client) == 3:
+        raise KnownIssueError("INV-1 is paid twice")
 
 
 @known_issue

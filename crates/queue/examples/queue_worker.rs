@@ -12,7 +12,7 @@ use serde_json::json;
 
 async fn run_worker(arguments: &[String]) -> anyhow::Result<()> {
     let [action, store, key_path, address, old_archives @ ..] = arguments else {
-        anyhow::bail!("expected ACTION STORE KEY_FILE RPC_ADDRESS [OLD_ARCHIVE]");
+        anyhow::bail!("expected ACTION STORE KEY_FILE RPC_ADDRESSES [OLD_ARCHIVE]");
     };
     let key_file = KeyFile::read(key_path.as_ref())?;
     let timeout = Duration::from_secs(120);
@@ -25,7 +25,7 @@ async fn run_worker(arguments: &[String]) -> anyhow::Result<()> {
         trusts_node: true,
         ..ClientOptions::default()
     };
-    let client = Client::connect(&[address], options).await?;
+    let client = Client::connect(&Vec::from_iter(address.split(',')), options).await?;
     client.set_old_archives(old_archives);
     let wallet =
         Wallet::open(client, key_file.wallet.context("the key has no wallet")?, key_file.key).await?;

@@ -4,6 +4,7 @@
 //! each executed one. A new dispatcher proves the later nonces before it signs.
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
@@ -29,8 +30,9 @@ async fn check_ids(worker: &Worker, executed_ids: &[TransactionId]) -> Result<()
 }
 
 /// Stops the queue if one of `nonces` was consumed by a transaction with `marker` that the store lacks. It skips pruned
-/// transactions, which are no evidence of a restore.
-async fn check_nonces(worker: &Worker, marker: u32, nonces: &[u64]) -> Result<(), QueueError> {
+/// transactions, which are no evidence of a restore. Returns the number of pruned ones at the start of `nonces`.
+async fn check_nonces(worker: &Worker, marker: u32, nonces: &[u64]) -> Result<u64, QueueError> {
+    let mut is_pruned = Vec::new();
     let (client, wallet) = (worker.wallet.get_client(), worker.wallet.get_id());
     for nonces in nonces.chunks(CONCURRENT_PROOFS) {
         let proofs = nonces.iter().map(|nonce| client.get_verified_nonce_transaction(wallet, *nonce));
@@ -43,30 +45,59 @@ async fn check_nonces(worker: &Worker, marker: u32, nonces: &[u64]) -> Result<()
         }
         let marked = transactions.iter().flatten().filter(|transaction| transaction.has_marker(marker));
         check_ids(worker, &Vec::from_iter(marked.map(|transaction| transaction.id))).await?;
+        is_pruned.extend(transactions.iter().map(Option::is_none));
     }
-    Ok(())
+    Ok(is_pruned.into_iter().take_while(|is_pruned| *is_pruned).count() as u64)
 }
 
-/// Checks the nonces from the checkpoint up to `chain_nonce`, and raises the checkpoint. Returns the store's marker.
+/// Returns a nonce of `range`, or its end, below which `range` is pruned. Nodes prune oldest first, so samples suffice. A
+/// frozen node delays each set of lookups by a call's timeout.
+async fn skip_pruned_nonces(
+    worker: &Worker,
+    marker: u32,
+    mut range: Range<u64>,
+    report_progress: &impl Fn(),
+) -> Result<u64, QueueError> {
+    let mut stride = range.end - range.start;
+    while stride > CONCURRENT_PROOFS as u64 {
+        report_progress();
+        stride = stride.div_ceil(CONCURRENT_PROOFS as u64);
+        let samples = (range.start + stride - 1..range.end).step_by(stride as usize).take(CONCURRENT_PROOFS);
+        range.start += stride * check_nonces(worker, marker, &Vec::from_iter(samples)).await?;
+    }
+    Ok(range.start)
+}
+
+/// Checks the nonces from the checkpoint up to `chain_nonce`, and raises the checkpoint. It returns early once a chunk ends
+/// after `deadline`. Returns the store's marker.
 async fn advance_checkpoint(
     worker: &Worker,
     chain_nonce: u64,
+    deadline: Option<Instant>,
     report_progress: impl Fn(),
 ) -> Result<u32, QueueError> {
-    let (marker, checked_nonce) = worker.store.open_checkpoint(chain_nonce).await?;
-    for start in (checked_nonce..chain_nonce).step_by(CONCURRENT_PROOFS) {
-        let end = chain_nonce.min(start + CONCURRENT_PROOFS as u64);
-        check_nonces(worker, marker, &Vec::from_iter(start..end)).await?;
+    let (marker, mut start) = worker.store.open_checkpoint(chain_nonce).await?;
+    while start < chain_nonce {
+        let mut end = chain_nonce.min(start + CONCURRENT_PROOFS as u64);
+        if check_nonces(worker, marker, &Vec::from_iter(start..end)).await? == end - start {
+            end = Box::pin(skip_pruned_nonces(worker, marker, end..chain_nonce, &report_progress)).await?;
+        }
         worker.store.raise_checkpoint(&worker.get_lease_token(), end).await?;
         report_progress();
+        if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
+            break;
+        }
+        start = end;
     }
     Ok(marker)
 }
 
-/// Checks the nonces from the checkpoint on, and returns the store's marker.
+/// Checks the nonces from the checkpoint on, and returns the store's marker. `signing_nonce` is the proven nonce with
+/// which `wallet` started.
 pub(crate) async fn check_store(
     worker: &Worker,
     wallet: &Wallet,
+    signing_nonce: u64,
     progress: &Mutex<Progress>,
 ) -> Result<u32, QueueError> {
     let store = &worker.store;
@@ -86,12 +117,16 @@ pub(crate) async fn check_store(
         store.clear_last_binding();
         chain_nonce = wallet.read_wallet_nonce().await?;
     }
+    if !is_trade_nonce(signing_nonce) {
+        // A node can replay an old proof, and the first execution raises the checkpoint above `signing_nonce`.
+        chain_nonce = chain_nonce.max(signing_nonce);
+    }
     let report_progress = || {
         let mut progress = progress.lock();
         progress.finish_step();
         progress.start_step();
     };
-    advance_checkpoint(worker, chain_nonce, report_progress).await
+    advance_checkpoint(worker, chain_nonce, None, report_progress).await
 }
 
 /// Checks the transactions that superseded those of `resolutions`, and returns the checkpoint after them. One of them can
@@ -110,13 +145,15 @@ pub(crate) async fn check_rounds(
             _ => {}
         }
     }
-    check_nonces(worker, marker, &superseded_nonces).await.map(|()| checked_nonce)
+    check_nonces(worker, marker, &superseded_nonces).await.map(|_| checked_nonce)
 }
 
 /// Raises the checkpoint over other payers' nonces. Only this worker signs for the store during its lease, so they need
 /// a proof only until each forgotten transaction of an earlier lease has executed or expired.
 pub(crate) async fn follow_other_payers(worker: &Worker) -> Result<Infallible, QueueError> {
     let expiry_time = Instant::now() + worker.wallet.get_client().get_options().transaction_lifetime;
+    // A busy payer outruns the proofs, and the next dispatcher would have to prove the backlog before it signs.
+    let deadline = expiry_time + 2 * CHECKPOINT_INTERVAL;
     let mut needs_proofs = true;
     loop {
         sleep(CHECKPOINT_INTERVAL).await;
@@ -124,7 +161,8 @@ pub(crate) async fn follow_other_payers(worker: &Worker) -> Result<Infallible, Q
         // After a failure, the next iteration or the next dispatcher covers more nonces.
         let Ok(nonce) = worker.wallet.read_wallet_nonce().await else { continue };
         if needs_proofs {
-            needs_proofs = Box::pin(advance_checkpoint(worker, nonce, || ())).await.is_err() || !has_expired;
+            let result = Box::pin(advance_checkpoint(worker, nonce, Some(deadline), || ())).await;
+            needs_proofs = result.is_err() || (!has_expired && Instant::now() < deadline);
         } else {
             worker.store.raise_checkpoint(&worker.get_lease_token(), nonce).await.ok();
         }

@@ -95,9 +95,10 @@ async fn dispatch_payments(
 ) -> Result<Infallible, QueueError> {
     // An earlier lease may have ended with nonces that were assigned and never stored.
     let mut wallet = worker.wallet.copy_with_chain_nonce().await?;
+    let signing_nonce = wallet.get_first_unconsumed_nonce();
     let resolutions = resolve_bindings(&wallet, worker.store.read_open_bindings().await?).await?;
     worker.store.record_resolutions(&worker.get_lease_token(), &resolutions, 0).await?;
-    let marker = Box::pin(check_store(worker, &wallet, progress)).await?;
+    let marker = Box::pin(check_store(worker, &wallet, signing_nonce, progress)).await?;
     wallet.set_marker(marker);
     progress.lock().finish_step();
     if doubts_version {

@@ -7,6 +7,7 @@ known to have each executed one. A new dispatcher proves the later nonces before
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from collections.abc import Callable, Iterable
 
@@ -48,13 +49,15 @@ async def _prove_transaction(wallet: Wallet, nonce: int) -> SignedTransaction | 
     return None
 
 
-async def _check_nonces(wallet: Wallet, store: Store, nonces: Iterable[int]) -> None:
+async def _check_nonces(wallet: Wallet, store: Store, nonces: Iterable[int]) -> int:
     """Stops the queue if one of `nonces` was consumed by a transaction of the store that the store lacks.
 
-    It skips pruned transactions, which are no evidence of a restore.
+    It skips pruned transactions, which are no evidence of a restore. Returns the number of pruned ones at
+    the start of `nonces`.
     """
     nonces, marker = list(nonces), wallet._marker
     assert marker is not None
+    is_pruned: list[bool] = []
     for start in range(0, len(nonces), _CONCURRENT_PROOFS):
         chunk = nonces[start : start + _CONCURRENT_PROOFS]
         transactions = await asyncio.gather(*(_prove_transaction(wallet, nonce) for nonce in chunk))
@@ -62,22 +65,54 @@ async def _check_nonces(wallet: Wallet, store: Store, nonces: Iterable[int]) -> 
             nonce = chunk[transactions.index(None)]
             _logger.warning("the payment queue's restore check skips pruned transactions: nonce %d", nonce)
         await _check_ids(store, [item.id for item in transactions if item and has_marker(item, marker)])
+        is_pruned += [item is None for item in transactions]
+    return [*is_pruned, False].index(False)
+
+
+async def _skip_pruned_nonces(
+    wallet: Wallet, store: Store, start: int, end: int, report_progress: Callable[[], None]
+) -> int:
+    """Returns a nonce from `start` to `end`, below which that range is pruned.
+
+    Nodes prune oldest first, so samples suffice. A frozen node delays each set of lookups by a timeout.
+    """
+    stride = end - start
+    while stride > _CONCURRENT_PROOFS:
+        report_progress()
+        stride = math.ceil(stride / _CONCURRENT_PROOFS)
+        samples = range(start + stride - 1, end, stride)[:_CONCURRENT_PROOFS]
+        start += stride * await _check_nonces(wallet, store, samples)
+    return start
 
 
 async def _advance_checkpoint(
-    wallet: Wallet, store: Store, chain_nonce: int, report_progress: Callable[[], None]
+    wallet: Wallet,
+    store: Store,
+    chain_nonce: int,
+    report_progress: Callable[[], None],
+    deadline: float = math.inf,
 ) -> None:
-    """Checks the nonces from the checkpoint up to `chain_nonce`, and raises the checkpoint."""
-    _, checked_nonce = await store.open_checkpoint(chain_nonce)
-    for start in range(checked_nonce, chain_nonce, _CONCURRENT_PROOFS):
+    """Checks the nonces from the checkpoint up to `chain_nonce`, and raises the checkpoint.
+
+    It returns early once a chunk ends after `deadline`.
+    """
+    _, start = await store.open_checkpoint(chain_nonce)
+    while start < chain_nonce:
         end = min(start + _CONCURRENT_PROOFS, chain_nonce)
-        await _check_nonces(wallet, store, range(start, end))
+        if await _check_nonces(wallet, store, range(start, end)) == end - start:
+            end = await _skip_pruned_nonces(wallet, store, end, chain_nonce, report_progress)
         await store.raise_checkpoint(end)
         report_progress()
+        if time.monotonic() >= deadline:
+            break
+        start = end
 
 
-async def check_store(wallet: Wallet, store: Store, progress: Progress) -> None:
-    """Checks the nonces from the checkpoint on, and gives `wallet` the store's marker."""
+async def check_store(wallet: Wallet, store: Store, signing_nonce: int, progress: Progress) -> None:
+    """Checks the nonces from the checkpoint on, and gives `wallet` the store's marker.
+
+    `signing_nonce` is the proven wallet nonce with which `wallet` started.
+    """
     chain_nonce = await read_wallet_nonce(wallet)
     wallet._marker, _ = await store.open_checkpoint(chain_nonce)
     if (binding := store.last_binding) and await store.find_missing_id([binding.transaction_id]):
@@ -91,7 +126,8 @@ async def check_store(wallet: Wallet, store: Store, progress: Progress) -> None:
         progress.finish_step()
         progress.start_step()
 
-    await _advance_checkpoint(wallet, store, chain_nonce, report_progress)
+    # A node can replay an old proof, and the first execution raises the checkpoint above `signing_nonce`.
+    await _advance_checkpoint(wallet, store, max(chain_nonce, signing_nonce), report_progress)
 
 
 async def check_round(wallet: Wallet, store: Store, resolutions: Resolutions) -> int:
@@ -117,6 +153,8 @@ async def follow_other_payers(wallet: Wallet, store: Store) -> None:
     transaction of an earlier lease has executed or expired.
     """
     expiry_time, needs_proofs = time.monotonic() + wallet.client.endpoints.options.transaction_lifetime, True
+    # A busy payer outruns the proofs, and the next dispatcher would have to prove the backlog first.
+    deadline = expiry_time + 2 * _CHECKPOINT_SECONDS
     while True:
         await asyncio.sleep(_CHECKPOINT_SECONDS)
         has_expired = time.monotonic() >= expiry_time
@@ -124,7 +162,7 @@ async def follow_other_payers(wallet: Wallet, store: Store) -> None:
         with contextlib.suppress(MesaError):
             nonce = await read_wallet_nonce(wallet)
             if needs_proofs:
-                await _advance_checkpoint(wallet, store, nonce, lambda: None)
-                needs_proofs = not has_expired
+                await _advance_checkpoint(wallet, store, nonce, lambda: None, deadline)
+                needs_proofs = not has_expired and time.monotonic() < deadline
             else:
                 await store.raise_checkpoint(nonce)

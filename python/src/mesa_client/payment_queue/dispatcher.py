@@ -109,7 +109,7 @@ class Dispatcher:
         info = await self._wallet.client._read_signing_wallet(self._wallet.id)
         wallet, store = self._wallet._copy_for_sequence(self._wallet._uses_trade_nonces, info), self._store
         await store.record_resolutions(await resolve_bindings(wallet, await store.read_open_bindings()))
-        await check_store(wallet, store, self._progress)
+        await check_store(wallet, store, info.nonce, self._progress)
         tasks.create_task(follow_other_payers(wallet, store))
         self._progress.finish_step()
         if self._doubts_version:
