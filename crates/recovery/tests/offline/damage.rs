@@ -171,6 +171,7 @@ fn a_log_that_has_lost_its_last_signer_state_counts_as_truncated_despite_a_later
     let chain = network.append_block(&network.extend_chain(&[], 10), true, |_| ());
     let source = network.bind_owner(network.write_acking_source(&chain, &chain[10]), 0);
     let confirmation = chain[9].confirmation.clone().unwrap();
+    let earlier_source = network.write_source(&chain[..5]);
     let mut log = network.append_to_log(&source, &[]);
     log.append_records(&[LogRecord::Confirmation { height: 10, confirmation }]).unwrap();
     drop(log);
@@ -182,6 +183,9 @@ fn a_log_that_has_lost_its_last_signer_state_counts_as_truncated_despite_a_later
         let end = bytes.windows(signature.len()).rposition(|window| window == signature).unwrap();
         bytes[start / 512 * 512..end / 512 * 512].fill(0);
     });
+    network.assert_loses(&[&source], &chain[..10], "last synced records are unreadable");
+    // After a power loss the watermark lags, and only the later batch shows that the damaged one was synced.
+    std::fs::copy(earlier_source.join("log/watermark"), source.join("log/watermark")).unwrap();
     network.assert_loses(&[&source], &chain[..10], "last synced records are unreadable");
 }
 

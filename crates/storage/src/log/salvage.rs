@@ -35,21 +35,30 @@ pub(crate) fn salvage_log<E: From<StorageError>>(
     let first_index = names.iter().rposition(|name| name.prior_height < min_height).unwrap_or(0);
     let file_names = skip_damage(list_names(log_path))?.unwrap_or_default();
     let owners = Vec::from_iter(file_names.iter().filter_map(|name| DirectoryOwner::parse_validator(name)));
-    let mut end = Watermark::default();
+    let (mut end, mut later_end) = (Watermark::default(), None);
     for name in &names[first_index..] {
         let (path, compacted_path) = (name.get_path(log_path), name.get_compacted_path(log_path));
         if let Some(segment) = skip_damage(CompactedSegment::open(&compacted_path, *name))? {
             visit(SalvagedItem::ChainId(segment.index.header.chain_id))?;
         }
         salvage_compacted(&read_file(&compacted_path)?, chain_id, *name, visit)?;
-        let length = salvage_segment(&read_file(&path)?.into(), &path, !owners.is_empty(), visit)?;
+        let segment = Bytes::from(read_file(&path)?);
+        let length = salvage_segment(&segment, &path, !owners.is_empty(), visit)?;
+        let header = skip_damage(SegmentHeader::decode(&segment, &path))?
+            .or_else(|| SegmentHeader::reconstruct(&segment, chain_id, name.sequence));
+        later_end = header
+            .and_then(|header| find_later_batch_end(&header, &segment, length as usize))
+            .map(|length| Watermark { sequence: name.sequence, length });
         end = Watermark { sequence: name.sequence, length };
     }
     let watermark = skip_damage(Watermark::read_file(&log_path.join(WATERMARK_FILE)))?;
     if watermark.is_none() && !names.is_empty() {
         visit(SalvagedItem::MissingWatermark)?;
     }
-    if let Some(Watermark { sequence, length }) = watermark.filter(|watermark| *watermark > end) {
+    // The watermark lags after a power loss, but a later batch also shows that the one at `end` was synced.
+    if let Some(Watermark { sequence, length }) =
+        watermark.max(later_end).filter(|watermark| *watermark > end)
+    {
         // The last readable record can end anywhere in its sector.
         let max_block_count = match sequence == end.sequence {
             true => (length - end.length + SECTOR_BYTES as u64) / MIN_PROPOSAL_BYTES,
@@ -58,6 +67,14 @@ pub(crate) fn salvage_log<E: From<StorageError>>(
         visit(SalvagedItem::TruncatedLog { max_block_count })?;
     }
     owners.into_iter().map(SalvagedItem::Owner).try_for_each(visit)
+}
+
+/// Returns the end of the last batch of `segment` that starts after `offset`, which is a multiple of `SECTOR_BYTES`.
+fn find_later_batch_end(header: &SegmentHeader, segment: &[u8], offset: usize) -> Option<u64> {
+    (offset + SECTOR_BYTES..segment.len()).step_by(SECTOR_BYTES).rev().find_map(|start| {
+        let length = header.decode_batch_length(segment, start)?;
+        Some((start + FRAME_BYTES + length).next_multiple_of(SECTOR_BYTES) as u64)
+    })
 }
 
 /// Unreadable sectors are zeros, and a missing file is empty.
