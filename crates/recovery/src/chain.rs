@@ -14,7 +14,7 @@ use mesa_consensus::EvidenceVerifier;
 use mesa_storage::salvage::{SalvagedItem, salvage_snapshots};
 use mesa_storage::{BlockTimeRule, Snapshot, SnapshotHeader};
 use mesa_types::predecessor::Predecessor;
-use mesa_types::{BlockId, Genesis, ScheduledSet, Slot, ValidatorId};
+use mesa_types::{BlockId, Genesis, PublicKey, ScheduledSet, Slot, ValidatorId};
 use mesa_validator::retirement::LogOwners;
 
 use crate::evidence::Evidence;
@@ -72,8 +72,8 @@ pub(crate) struct RecoveredChain {
     pub disputed_transactions: Vec<(u64, String)>,
     /// The validators whose logs have made an option unnecessary, for each set that may have signed later blocks.
     pub log_owners: Vec<LogOwners>,
-    /// Whether the last source has a complete log that reaches the last confirmed block.
-    pub is_last_source_complete: bool,
+    /// The validator whose log the last source has, if that log is complete and reaches the last confirmed block.
+    pub last_source_owner: Option<PublicKey>,
     /// The number of wallets without those that such transactions opened.
     pub inherited_wallet_count: u32,
     /// The number of wallets after the last block that the first source has confirmed, or 0 if that was not replayed.
@@ -227,10 +227,10 @@ pub(crate) fn recover_chain(replayer: &Replayer<'_>, request: &ChainRequest<'_>)
             certified_slot,
             disputed_transactions,
             log_owners,
-            is_last_source_complete: search
+            last_source_owner: search
                 .sources
                 .last()
-                .is_some_and(|source| source.has_complete_log(confirmed.slot)),
+                .and_then(|source| source.find_complete_log_owner(&search.verifier, confirmed.slot)),
             inherited_wallet_count: count_wallets(inherited_height),
             min_wallet_count: search.find_first_confirmed_height()?.map_or(0, count_wallets),
             evidence,

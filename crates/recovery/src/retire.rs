@@ -96,8 +96,9 @@ pub fn retire_predecessor(
             "--config is of chain {own_chain_id}, expected {expected}, on which this key last ran"
         );
     }
-    let is_log_owner = needs_final_log(&genesis_file, chain_id, predecessor, &key.get_public_key())?;
-    let losses = verify_successor(config, &own_genesis, &successor, options, is_log_owner, report_progress)?;
+    let public_key = key.get_public_key();
+    let log_owner = needs_final_log(&genesis_file, chain_id, predecessor, &public_key)?.then_some(public_key);
+    let losses = verify_successor(config, &own_genesis, &successor, options, log_owner, report_progress)?;
     ensure!(
         options.declares_no_other_chain || !declares_majority_destroyed(&successor, predecessor),
         "the destroyed validators had over half of the stake, so they may have started another successor or changed the \
@@ -206,13 +207,13 @@ fn add_rpc_defaults(text: &str, mut defaults: Table) -> Result<String> {
 }
 
 /// Replays the predecessor's archive, compares it with the validator's own disk, and derives the genesis again. Returns
-/// the accepted losses. `is_log_owner` says that the successor relies on a source being this validator's final disk.
+/// the accepted losses. `log_owner` is this validator's key, if the successor relies on a source being its final disk.
 fn verify_successor(
     config: &Config,
     own_genesis: &Genesis,
     successor: &Genesis,
     options: &RetirementOptions,
-    is_log_owner: bool,
+    log_owner: Option<PublicKey>,
     report_progress: &dyn Fn(&str),
 ) -> Result<Vec<String>> {
     let predecessor = successor.predecessor.as_ref().expect("the caller has checked it");
@@ -259,14 +260,14 @@ fn verify_successor(
     let incident_directory = &options.successor_directory.join("incidents");
     let mut chain = recover_chain(&Replayer { index, genesis: &previous, incident_directory }, &request)?;
     chain.losses.extend(losses);
-    if is_log_owner {
+    if log_owner.is_some() {
         let path = final_directory.context(
             "the successor relies on a source with this validator's log, and --config is of a superseded attempt; pass \
              the data directory with which the validator last ran on the predecessor as --predecessor-data; if that is \
              lost, write the successor again without that source",
         )?;
         ensure!(
-            chain.is_last_source_complete,
+            chain.last_source_owner == log_owner,
             "the successor relies on a source with this validator's log, but {} lacks that log, so the source may be an \
              old copy; if it is the disk on which the validator last ran on chain {}, use it instead of that directory; \
              otherwise write the successor again without that source",

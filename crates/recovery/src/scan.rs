@@ -10,7 +10,7 @@ use mesa_consensus::{
 };
 use mesa_storage::SnapshotHeader;
 use mesa_storage::salvage::{Content, SalvagedItem, salvage_blocks, salvage_snapshots};
-use mesa_types::{Block, BlockHeader, BlockId, Confirmation, Slot, ValidatorId};
+use mesa_types::{Block, BlockHeader, BlockId, Confirmation, PublicKey, Slot, ValidatorId};
 
 use crate::damaged_records::{DamagedProposal, find_proposals};
 use crate::evidence::{Evidence, RecentEvidence, read_evidence};
@@ -70,6 +70,13 @@ impl Source {
     /// Whether its log lacks nothing that its node had, and reaches `min_slot`.
     pub fn has_complete_log(&self, min_slot: Slot) -> bool {
         self.incompleteness.is_none() && self.get_last_slot() >= min_slot
+    }
+
+    /// Returns the key of the validator that wrote its log, if that log is complete and reaches `min_slot`.
+    pub fn find_complete_log_owner(&self, verifier: &EvidenceVerifier, min_slot: Slot) -> Option<PublicKey> {
+        // A later set may have given the id to another key.
+        let member = verifier.get_set(self.last_ack?.slot).members.get(self.owner?.to_index())?;
+        self.has_complete_log(min_slot).then_some(member.info.key)
     }
 }
 

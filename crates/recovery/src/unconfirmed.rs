@@ -87,11 +87,10 @@ pub(crate) fn find_log_owners(
     certified_slot: Slot,
 ) -> Option<Vec<LogOwners>> {
     let get_key = |source: &Source| {
-        let is_usable = source.has_complete_log(confirmed_slot)
-            && source.certified.is_none_or(|(slot, _)| slot <= certified_slot);
-        // A later set may have given the id to another key.
-        let member = verifier.get_set(source.last_ack?.slot).members.get(source.owner?.to_index())?;
-        Some(member.info.key).filter(|key| is_usable && !omitted_keys.contains(key))
+        let is_usable = source.certified.is_none_or(|(slot, _)| slot <= certified_slot);
+        source
+            .find_complete_log_owner(verifier, confirmed_slot)
+            .filter(|key| is_usable && !omitted_keys.contains(key))
     };
     let keys = BTreeSet::from_iter(sources.iter().filter_map(get_key));
     let select_owners = |mut members: Vec<StakedKey>| {

@@ -314,7 +314,7 @@ fn a_wallet_of_a_block_that_may_conflict_with_a_lost_one_inherits_no_address() {
     let (chain, _) = append_opening_block(&network, &network.extend_chain(&[], 9));
     let initial_count = Snapshot::read(&network.directory.get_snapshot_path()).unwrap().tables.wallets.len();
     let [leader, voter] = [0, 1].map(|id| network.bind_owner(network.write_source(&chain), id));
-    let confirming = network.write_source(&network.confirm_tip(chain.clone()));
+    let confirming = network.bind_owner(network.write_source(&network.confirm_tip(chain.clone())), 0);
     for (sources, opened_count) in [(&[&leader][..], 0), (&[&leader, &voter], 1), (&[&confirming], 1)] {
         let options = network.build_options(sources);
         let report = assert_tip(&options, &chain);

@@ -187,8 +187,11 @@ fn a_log_owner_with_the_configuration_of_an_attempt_retires_only_with_its_final_
             retire_predecessor(config, &options, &|_| ())
         };
         assert_refused(retire_with(&config, None), "as --predecessor-data");
-        assert_refused(retire_with(&config, Some(&network.write_source(&chain[..5]))), "may be an old copy");
-        let later_disk = network.write_source(&network.extend_chain(&longer_chain, 4));
+        let short_disk = network.bind_owner(network.write_source(&chain[..5]), 0);
+        for path in [&short_disk, &next.join("predecessor/data"), &disks[1]] {
+            assert_refused(retire_with(&config, Some(path)), "may be an old copy");
+        }
+        let later_disk = network.bind_owner(network.write_source(&network.extend_chain(&longer_chain, 4)), 0);
         assert_refused(retire_with(&config, Some(&later_disk)), "--discard-height 15");
         assert_refused(retire_with(&disaster.load_config(1), Some(&disks[1])), "omit --predecessor-data");
         retire_with(&config, Some(&disks[0])).unwrap();
