@@ -7,10 +7,13 @@ import re
 import shlex
 import subprocess
 from pathlib import Path
+from typing import Any
 
 import pytest
 from conftest import PROGRAM, REPOSITORY, Cluster, reserve_ports, run_cluster
+from test_faults import Proxy
 from test_successors import run_node, write_successor
+from websockets.asyncio.server import serve
 
 from mesa_client.addresses import encode_address
 
@@ -102,6 +105,22 @@ async def test_search_reports_no_absence_for_a_chain_that_knew_another_key(tmp_p
             # The validator is a participant only on the successor.
             validator_search = f"{search} INV-1 --access-key {cluster.directory}/validator-0/key.json"
             assert "was not searched" in shell.run_command(validator_search).stderr
+            cursor_search = f"{validator_search} --cursor {cluster.chain_id}/"
+            assert "was not searched" in shell.run_command(cursor_search).stderr
+            probe_count = 0
+
+            def reset_first_probe(request: Any) -> None:
+                nonlocal probe_count
+                probe_count += request["method"] == "getReceiptProof"
+                if request["method"] == "getReceiptProof" and probe_count == 1:
+                    raise ConnectionResetError
+
+            proxy = Proxy(f"http://{archive}", alter_request=reset_first_probe)
+            async with serve(proxy.relay_messages, "127.0.0.1", 0) as server:
+                address = f"127.0.0.1:{next(iter(server.sockets)).getsockname()[1]}"
+                command = validator_search.replace(archive, address)
+                assert "was not searched" in (await asyncio.to_thread(shell.run_command, command)).stderr
+            assert probe_count >= 2
             shell.assert_success("transfer --key bob --to carol --amount 1 --reference INV-1")
             result = shell.run_command(validator_search)
             assert result.returncode == 0 and "the list may be incomplete" in result.stderr

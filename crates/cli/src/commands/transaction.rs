@@ -122,7 +122,8 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         if page.items.is_empty() && is_first_page {
             bail!(
                 "{}{}{}",
-                describe_absence(&client, &reference, stale_options.unwrap_or(ReadOptions::CONFIRMED)).await,
+                describe_absence(&client, &reference, stale_options.unwrap_or(ReadOptions::CONFIRMED))
+                    .await?,
                 if client.get_chain_tip().is_none() { "; one that was sent can still apply" } else { "" },
                 describe_continuation(&page).map_or(String::new(), |line| format!(". {line}"))
             );
@@ -138,9 +139,9 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
 
 /// Explains an empty search for `reference`. A batch in which that payment failed is not listed, because a script would
 /// take the batch's code `applied` for the payment's.
-async fn describe_absence(client: &Client, reference: &str, options: ReadOptions) -> String {
+async fn describe_absence(client: &Client, reference: &str, options: ReadOptions) -> anyhow::Result<String> {
     let scope =
-        if is_restricted(client).await { " that this private node shows to --access-key" } else { "" };
+        if is_restricted(client).await? { " that this private node shows to --access-key" } else { "" };
     let method =
         FindTransactions { reference: reference.into(), cursor: None, limit: Some(1), include_failed: true };
     let result = client.read_once(&method, options).await;
@@ -156,7 +157,7 @@ async fn describe_absence(client: &Client, reference: &str, options: ReadOptions
                     || receipt.get_payment_code(index).is_ok_and(|code| code != Code::Applied)
             })
     };
-    match result.ok().and_then(|response| response.value.items.into_iter().find(has_failed)) {
+    Ok(match result.ok().and_then(|response| response.value.items.into_iter().find(has_failed)) {
         Some(record) => format!(
             "no payment{scope} with reference {reference:?} has applied, and one has failed in batch {0}, which \
              `mesa transaction {0}` shows",
@@ -166,7 +167,7 @@ async fn describe_absence(client: &Client, reference: &str, options: ReadOptions
         None => format!(
             "no confirmed transaction{scope} has reference {reference:?}, unless as a batch's failed payment"
         ),
-    }
+    })
 }
 
 /// Like [`Client::read`]. The inner error is a restored chain's refusal to report an absence, which no retry ends.

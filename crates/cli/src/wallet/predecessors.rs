@@ -46,6 +46,7 @@ pub async fn read_page_across_chains<M: ReadMethod<Output = Page<TransactionReco
         && let Ok(chain_id) = prefix.parse::<ChainId>()
     {
         (client, options) = (client.connect_ancestor(chain_id).await?, ReadOptions::FINALIZED);
+        searched_ancestors.push(client.clone());
         cursor = (!rest.is_empty()).then(|| rest.to_owned());
     }
     loop {
@@ -89,10 +90,14 @@ pub async fn read_page_across_chains<M: ReadMethod<Output = Page<TransactionReco
 }
 
 /// Whether the node omits other wallets' records from a search. Only then does it refuse a receipt proof as forbidden.
-pub async fn is_restricted(client: &Client) -> bool {
-    let result =
-        client.read_once(&GetReceiptProof { id: TransactionId([0; 32]) }, ReadOptions::CONFIRMED).await;
-    result.is_err_and(|error| error.get_code() == Some(ErrorCode::Forbidden))
+pub async fn is_restricted(client: &Client) -> Result<bool, ClientError> {
+    let method = GetReceiptProof { id: TransactionId([0; 32]) };
+    let Err(error) = client.read_stored(&method, ReadOptions::CONFIRMED).await else { return Ok(false) };
+    match error.get_code() {
+        Some(ErrorCode::Forbidden) => Ok(true),
+        Some(ErrorCode::NotFound | ErrorCode::HistoryUnavailable) => Ok(false),
+        _ => Err(error),
+    }
 }
 
 /// Fails if a private archive of one of `ancestors` has omitted records of a kind that the chain of `client` shows.
@@ -105,7 +110,7 @@ async fn check_search_coverage(client: &Client, ancestors: &[Client]) -> Result<
                 ancestor.get_genesis().chain_id
             )));
         }
-        if is_restricted(ancestor).await && !is_restricted(client).await {
+        if is_restricted(ancestor).await? && !is_restricted(client).await? {
             return Err(ClientError::InvalidInput(format!(
                 "the ended chain {} may have the transaction, but was not searched for other wallets than those of \
                  --access-key; pass a key that is in its archive's participant_keys",
