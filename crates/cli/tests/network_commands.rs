@@ -317,9 +317,15 @@ mod faults {
     #[test]
     fn halting_fault_ends_with_a_report() {
         let (report, _) = run_with_fault("--timeout-ms 5000 --fault program-bug");
+        // Each validator halts at the first wrong block that it executes, which differs between forks.
+        let reasons = report["validators"].as_array().unwrap().iter().map(|usage| &usage["halt_reason"]);
+        let block_ids = std::collections::BTreeSet::from_iter(
+            reasons.filter_map(|reason| reason.as_str()?.split_once("did not settle block ")?.1.get(..64)),
+        );
+        assert!(!block_ids.is_empty(), "{report}");
         assert_eq!(
             (&report["vetoes"], &report["faults"][0]["resume_ms"]),
-            (&1.into(), &Value::Null),
+            (&block_ids.len().into(), &Value::Null),
             "{report}"
         );
         assert!(report["validators"][0]["halt_reason"].is_string(), "{report}");
