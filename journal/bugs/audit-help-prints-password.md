@@ -6,6 +6,6 @@
 
 **Fix.** It has that attribute.
 
-**Open.** Errors still print a password with an unescaped `/`, and its part before a `?`, because such a URL's authority ends there.
+**Also found.** Errors printed a password with an unescaped `/`, and its part before a `?`, because such a URL's authority ends there. That has [its own fix](error-prints-url-credentials.md).
 
 **Test.** `test_help_of_audit_hides_the_rpc_password`.
