@@ -150,3 +150,4 @@ Each entry records one decision: the problem, the options with their measurement
 - [The benchmark's history checker](history-checker.md)
 - [The promise checker](promise-checker.md)
 - [A validator that lies in every field](altered-replies.md)
+- [Contradictions between the manual, the design brief and the product](promise-contradictions.md)
