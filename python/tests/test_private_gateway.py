@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import os
 import re
 import subprocess
 import sys
@@ -16,6 +17,7 @@ from conftest import PROGRAM, REPOSITORY, Cluster, reserve_ports, run_cluster
 from test_cluster import require_applied
 from test_faults import BOB_ACME, BOB_USD
 from test_private_commands import Shell
+from test_queue_scenarios import PROGRAMS, Launcher
 
 from mesa_client import Client, ClientOptions, Wallet, instructions
 from mesa_client.models import Page, Response, TransactionRecord
@@ -33,6 +35,8 @@ TUNING = [
 HISTORY_COMMAND = re.compile(r"history|statement|export|hold capture|order events|payout .* --dry-run")
 FEED_VERSION, FEED_SYNC_TAG, BINARY_FRAME = 1, 2, 0x82
 CLIENT_OPTIONS = ClientOptions(trusts_node=True, retry_timeout=120)
+RUST_EXAMPLES = REPOSITORY / "target/debug/examples"
+TRUSTING_ENVIRONMENT = os.environ | {"MESA_TRUST_NODE": "true"}
 
 
 @pytest.fixture
@@ -148,9 +152,36 @@ def test_programs_pay_once_across_the_pruning_of_a_payment(cluster: Cluster, tmp
     )
 
 
-async def test_example_bot_follows_a_fill_after_its_first_token_has_expired(cluster: Cluster) -> None:
+async def test_rust_programs_pay_once_across_the_pruning_of_a_payment(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    """The queue's first worker outlives its token, and the second has a pruned payment of another payer."""
+    launcher, store = Launcher(PROGRAMS["rust"], cluster, cluster.addresses), str(tmp_path / "payments.db")
+    async with launcher.run_worker("create", store) as worker:
+        first = await worker.submit_payment("INV-1")
+        await asyncio.sleep(TOKEN_LIFETIME_SECONDS + 1)
+        assert (await worker.submit_payment("INV-2")).code == "applied"
+    command = [str(RUST_EXAMPLES / "wallet"), str(cluster.directory), cluster.addresses[0]]
+    output = await asyncio.to_thread(subprocess.check_output, command, env=TRUSTING_ENVIRONMENT, text=True)
+    assert "is Applied" in output
+    await asyncio.to_thread(wait_for_pruning, cluster)
+    async with launcher.run_worker("open", store) as worker:
+        repeated, new = await worker.submit_payments({"INV-1": 1, "INV-3": 1})
+    assert (repeated, first.code, new.code) == (first, "applied", "applied")
+    balances = Shell(cluster, tmp_path / "shell").run_command("balance bob").stdout.replace(",", "").split()
+    assert {"1000012.50", "1000000.03"} <= set(balances)
+
+
+@pytest.mark.parametrize("language", ["python", "rust"])
+async def test_example_bot_follows_a_fill_after_its_first_token_has_expired(
+    cluster: Cluster, language: str
+) -> None:
     source = (REPOSITORY / "python/examples/market_maker.py").read_text()
     source = source.replace("ClientOptions(", "ClientOptions(trusts_node=True, ")
+    command = {
+        "python": [sys.executable, "-c", source],
+        "rust": [str(RUST_EXAMPLES / "market_maker"), str(cluster.directory)],
+    }[language]
     async with await Client.connect(cluster.addresses, CLIENT_OPTIONS) as client:
 
         async def wait_for_asks(prices: list[int]) -> None:
@@ -160,7 +191,7 @@ async def test_example_bot_follows_a_fill_after_its_first_token_has_expired(clus
 
         bob = await Wallet.open(client, cluster.read_key("bob"))
         bot = await asyncio.create_subprocess_exec(
-            sys.executable, "-c", source, cluster.addresses[0], cwd=cluster.directory.parent
+            *command, cluster.addresses[0], cwd=cluster.directory.parent, env=TRUSTING_ENVIRONMENT
         )
         try:
             await wait_for_asks([10_025])

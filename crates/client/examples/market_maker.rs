@@ -1,7 +1,7 @@
 //! Quotes ACME/USD as carol on `mesa cluster`, around the price of its last fill. If the process stops, the chain
 //! cancels its quotes within 5 seconds.
 //!
-//! Usage: `market_maker [DATA_DIRECTORY [RPC_ADDRESS...]]`
+//! Usage: `market_maker [DATA_DIRECTORY [RPC_ADDRESS...]]`. A private node needs `MESA_TRUST_NODE=true`.
 //!
 //! Trade against it with `mesa order place --key bob --side buy --quantity 2 --price 101 --ioc`.
 
@@ -28,8 +28,10 @@ async fn main() -> anyhow::Result<()> {
     let mut addresses: Vec<_> = std::env::args().skip(2).collect();
     addresses.extend(addresses.is_empty().then(|| DEFAULT_RPC_ADDRESS.into()));
     let carol = KeyFile::read(&Path::new(&directory).join("wallets/carol.json"))?;
+    let trusts_node = std::env::var("MESA_TRUST_NODE").is_ok_and(|value| value == "true");
     // A delayed round expires before the scheduled cancel, instead of quoting old prices.
-    let options = ClientOptions { transaction_lifetime: CANCEL_DELAY / 2, ..ClientOptions::default() };
+    let options =
+        ClientOptions { transaction_lifetime: CANCEL_DELAY / 2, trusts_node, ..ClientOptions::default() };
     let client = Client::connect(&addresses, options).await?;
     let wallet =
         Wallet::open(client.clone(), carol.wallet.context("the key has no wallet")?, carol.key).await?;
