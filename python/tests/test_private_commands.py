@@ -11,9 +11,7 @@ from typing import Any
 
 import pytest
 from conftest import PROGRAM, REPOSITORY, Cluster, reserve_ports, run_cluster
-from test_faults import Proxy
-from test_successors import run_node, write_successor
-from websockets.asyncio.server import serve
+from test_successors import run_node, run_proxy, write_successor
 
 from mesa_client.addresses import encode_address
 
@@ -79,6 +77,18 @@ def test_each_command_of_the_manual_needs_only_its_actors_key(tmp_path: Path, pa
             shell.assert_success(command.split(" #")[0].replace(" --verify", "") + suffix)
 
 
+def accept_participant(method: str, message: Any) -> None:
+    """Turns a refusal into a participant's answer for an unknown transaction."""
+    if "error" in message and message["error"]["data"]["name"] == "forbidden":
+        message["error"] |= {"code": 3000, "data": {"name": "not_found"}}
+
+
+def remove_restriction_field(method: str, message: Any) -> None:
+    """Turns a page into that of release 0.4.0."""
+    if method == "findTransactions" and "result" in message:
+        del message["result"]["value"]["isRestricted"]
+
+
 async def test_search_reports_no_absence_for_a_chain_that_knew_another_key(tmp_path: Path) -> None:
     with (
         run_cluster(
@@ -107,20 +117,24 @@ async def test_search_reports_no_absence_for_a_chain_that_knew_another_key(tmp_p
             assert "was not searched" in shell.run_command(validator_search).stderr
             cursor_search = f"{validator_search} --cursor {cluster.chain_id}/"
             assert "was not searched" in shell.run_command(cursor_search).stderr
-            probe_count = 0
+            has_searched = False
 
-            def reset_first_probe(request: Any) -> None:
-                nonlocal probe_count
-                probe_count += request["method"] == "getReceiptProof"
-                if request["method"] == "getReceiptProof" and probe_count == 1:
+            def reset_after_search(request: Any) -> None:
+                nonlocal has_searched
+                if has_searched:
                     raise ConnectionResetError
+                has_searched = request["method"] == "findTransactions"
 
-            proxy = Proxy(f"http://{archive}", alter_request=reset_first_probe)
-            async with serve(proxy.relay_messages, "127.0.0.1", 0) as server:
-                address = f"127.0.0.1:{next(iter(server.sockets)).getsockname()[1]}"
-                command = validator_search.replace(archive, address)
+            # Only the first archive restricts the search, and the second answers all later requests.
+            async with run_proxy(f"http://{archive}") as first, run_proxy(f"http://{archive}") as second:
+                first.alter_request, second.alter_message = reset_after_search, accept_participant
+                command = validator_search.replace(archive, f"{first.address},{second.address}")
                 assert "was not searched" in (await asyncio.to_thread(shell.run_command, command)).stderr
-            assert probe_count >= 2
+                second.alter_message = remove_restriction_field
+                result = await asyncio.to_thread(
+                    shell.run_command, validator_search.replace(archive, second.address)
+                )
+                assert "no confirmed transaction that this node shows has" in result.stderr
             shell.assert_success("transfer --key bob --to carol --amount 1 --reference INV-1")
             result = shell.run_command(validator_search)
             assert result.returncode == 0 and "the list may be incomplete" in result.stderr

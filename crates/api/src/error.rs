@@ -127,6 +127,9 @@ define_objects! {
         /// True if no node of this chain stores or indexes the unavailable history, so a retry does not help.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub is_permanent: Option<bool>,
+        /// In an error that ends a search of `findTransactions`: the page's `isRestricted` for the searched blocks.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub is_restricted: Option<bool>,
     }
 }
 
@@ -154,6 +157,7 @@ impl RpcError {
             retry_after_ms: None,
             pruned_timestamp_ms: None,
             is_permanent: None,
+            is_restricted: None,
         };
         Self { code: name as i32, message: message.into(), data }
     }

@@ -166,12 +166,16 @@ define_objects! {
         /// records, which only an archive of this chain has.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub previous_chain_id: Option<ChainId>,
+        /// Set by `findTransactions`: whether the search covered only the wallets of the client's tokens. Release 0.4.0
+        /// omits it in both cases.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub is_restricted: Option<bool>,
     }
 }
 
 impl<T> Page<T> {
     pub fn new(items: Vec<T>, next_cursor: Option<String>) -> Self {
-        Self { items, next_cursor, previous_chain_id: None }
+        Self { items, next_cursor, previous_chain_id: None, is_restricted: None }
     }
 }
 

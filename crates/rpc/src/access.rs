@@ -217,6 +217,11 @@ impl Backend {
         Ok(())
     }
 
+    /// Whether [`Self::apply_rule`] now runs a rule for `client`.
+    pub fn is_restricted(&self, client: &ClientConnection) -> bool {
+        self.build_viewer(&client.credentials.read()).is_some()
+    }
+
     /// Runs `rule`, unless `client` may see everything.
     pub fn apply_rule(
         &self,

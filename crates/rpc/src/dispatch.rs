@@ -181,10 +181,10 @@ impl Route<'_> {
 
     /// Any number of other references can collide with the requested one, and an empty page would deny the payment.
     /// So the search takes one turn of a read thread after another, all at the first one's context, until it has a
-    /// record or ends.
+    /// record or ends. The client's rights can change meanwhile, so the answer is restricted if any turn was.
     async fn find_transactions(&self) -> RpcResult<Bytes> {
         let (mut method, commitment) = self.prepare_read::<FindTransactions>().await?;
-        let mut start = None;
+        let (mut start, mut is_restricted) = (None, false);
         loop {
             let (responder, job_method) = (self.responder.clone(), method.clone());
             let search = move |backend: &Backend| {
@@ -195,13 +195,19 @@ impl Route<'_> {
                         job_method.read_chain(backend, context).map(|value| Response { context, value }),
                     ),
                 };
-                let result = result
+                let mut result = result
                     .and_then(|response| responder.restrict_response::<FindTransactions>(backend, response));
+                let field = match &mut result {
+                    Ok(response) => &mut response.value.is_restricted,
+                    Err(error) => &mut error.data.is_restricted,
+                };
+                is_restricted |= field.is_some() || backend.is_restricted(&responder.client);
+                *field = Some(is_restricted);
                 Ok(match result {
                     Ok(Response { context, value })
                         if value.items.is_empty() && value.next_cursor.is_some() =>
                     {
-                        ControlFlow::Continue((Some((staleness, context)), value.next_cursor))
+                        ControlFlow::Continue((Some((staleness, context)), value.next_cursor, is_restricted))
                     }
                     result => ControlFlow::Break(
                         responder.encode_read_result::<FindTransactions>(backend, None, staleness, result),
@@ -209,7 +215,7 @@ impl Route<'_> {
                 })
             };
             match self.backend.run_read(&self.responder.client, search).await? {
-                ControlFlow::Continue(progress) => (start, method.cursor) = progress,
+                ControlFlow::Continue(progress) => (start, method.cursor, is_restricted) = progress,
                 ControlFlow::Break(response) => return Ok(response),
             }
         }

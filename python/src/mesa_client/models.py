@@ -47,6 +47,8 @@ class Page(_Model, Generic[T]):
     items: list[T]
     next_cursor: str | None
     previous_chain_id: str | None = None
+    is_restricted: bool | None = None
+    """Whether `findTransactions` searched only the wallets of the access keys. Release 0.4.0 omits it."""
 
 
 class ErrorData(_Model):

@@ -14,7 +14,7 @@ use crate::wallet::format::{
 };
 use crate::wallet::network::{NetworkArguments, parse_predecessor};
 use crate::wallet::predecessors::{
-    describe_continuation, find_earlier_record, is_restricted, read_page_across_chains,
+    describe_continuation, find_earlier_record, merge_restrictions, read_page_across_chains,
 };
 use crate::wallet::run_future;
 use crate::wallet::stored_reads::find_stale_archive_options;
@@ -122,8 +122,13 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         if page.items.is_empty() && is_first_page {
             bail!(
                 "{}{}{}",
-                describe_absence(&client, &reference, stale_options.unwrap_or(ReadOptions::CONFIRMED))
-                    .await?,
+                describe_absence(
+                    &client,
+                    &reference,
+                    page.is_restricted,
+                    stale_options.unwrap_or(ReadOptions::CONFIRMED)
+                )
+                .await,
                 if client.get_chain_tip().is_none() { "; one that was sent can still apply" } else { "" },
                 describe_continuation(&page).map_or(String::new(), |line| format!(". {line}"))
             );
@@ -138,13 +143,24 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
 }
 
 /// Explains an empty search for `reference`. A batch in which that payment failed is not listed, because a script would
-/// take the batch's code `applied` for the payment's.
-async fn describe_absence(client: &Client, reference: &str, options: ReadOptions) -> anyhow::Result<String> {
-    let scope =
-        if is_restricted(client).await? { " that this private node shows to --access-key" } else { "" };
+/// take the batch's code `applied` for the payment's. `is_restricted` is that of the search's page.
+async fn describe_absence(
+    client: &Client,
+    reference: &str,
+    is_restricted: Option<bool>,
+    options: ReadOptions,
+) -> String {
     let method =
         FindTransactions { reference: reference.into(), cursor: None, limit: Some(1), include_failed: true };
     let result = client.read_once(&method, options).await;
+    let is_restricted = result
+        .as_ref()
+        .map_or(is_restricted, |response| merge_restrictions(is_restricted, response.value.is_restricted));
+    let scope = match is_restricted {
+        Some(true) => " that this private node shows to --access-key",
+        Some(false) => "",
+        None => " that this node shows",
+    };
     let genesis = &client.get_genesis().genesis;
     let is_complete = result.is_ok() && genesis.get_initial_rules_version() >= FAILED_PAYMENT_RULES_VERSION;
     // A payment with the reference may have applied since the first search.
@@ -157,7 +173,7 @@ async fn describe_absence(client: &Client, reference: &str, options: ReadOptions
                     || receipt.get_payment_code(index).is_ok_and(|code| code != Code::Applied)
             })
     };
-    Ok(match result.ok().and_then(|response| response.value.items.into_iter().find(has_failed)) {
+    match result.ok().and_then(|response| response.value.items.into_iter().find(has_failed)) {
         Some(record) => format!(
             "no payment{scope} with reference {reference:?} has applied, and one has failed in batch {0}, which \
              `mesa transaction {0}` shows",
@@ -167,7 +183,7 @@ async fn describe_absence(client: &Client, reference: &str, options: ReadOptions
         None => format!(
             "no confirmed transaction{scope} has reference {reference:?}, unless as a batch's failed payment"
         ),
-    })
+    }
 }
 
 /// Like [`Client::read`]. The inner error is a restored chain's refusal to report an absence, which no retry ends.

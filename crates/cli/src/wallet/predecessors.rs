@@ -1,7 +1,7 @@
 //! Continues lookups and lists of transactions on the chains that disaster recoveries have ended.
 
-use mesa_api::methods::{FindTransactions, GetReceiptProof, GetTransaction};
-use mesa_api::{ErrorCode, Method, Page, ReadMethod, ReadOptions, TransactionRecord};
+use mesa_api::methods::{FindTransactions, GetTransaction};
+use mesa_api::{Method, Page, ReadMethod, ReadOptions, TransactionRecord};
 use mesa_client::{Client, ClientError};
 use mesa_types::{ChainId, Genesis, TransactionId};
 
@@ -30,6 +30,30 @@ pub async fn find_earlier_record(
     Ok(None)
 }
 
+/// Returns `is_restricted` for the union of two searches. `None` stands for a node of 0.4.0, which does not state it.
+pub fn merge_restrictions(first: Option<bool>, second: Option<bool>) -> Option<bool> {
+    match (first, second) {
+        (Some(true), _) | (_, Some(true)) => Some(true),
+        _ => first.and(second),
+    }
+}
+
+/// Reads one page. The error with which a successor ends a search becomes an empty last page.
+async fn read_chain_page<M: ReadMethod<Output = Page<TransactionRecord>>>(
+    client: &Client,
+    method: &M,
+    options: ReadOptions,
+) -> Result<Page<TransactionRecord>, ClientError> {
+    match client.read(method, options).await {
+        Err(error) if client.is_before_genesis(&error) => Ok(Page {
+            previous_chain_id: client.get_genesis().genesis.get_predecessor_tip().map(|tip| tip.chain_id),
+            is_restricted: if let ClientError::Rpc(error) = error { error.data.is_restricted } else { None },
+            ..Page::new(Vec::new(), None)
+        }),
+        response => Ok(response?.value),
+    }
+}
+
 /// Reads up to `limit` records, newest first, and continues on the earlier chains if `--old-archive` is given. The
 /// cursor of an earlier chain has the prefix `CHAIN_ID/`. `previous_chain_id` is the first chain that was not reached.
 /// `build_method` takes a cursor and a limit.
@@ -40,25 +64,30 @@ pub async fn read_page_across_chains<M: ReadMethod<Output = Page<TransactionReco
     limit: u32,
     build_method: impl Fn(Option<String>, u32) -> M,
 ) -> Result<Page<TransactionRecord>, ClientError> {
-    let (own_client, mut searched_ancestors) = (client, Vec::new());
+    let (own_client, mut filtered_ancestors) = (client, Vec::new());
     let (own_id, mut client, mut items) = (client.get_genesis().chain_id, client.clone(), Vec::new());
+    let (mut is_restricted, mut is_own_chain_restricted) = (Some(false), Some(false));
     if let Some((prefix, rest)) = cursor.clone().as_deref().and_then(|text| text.split_once('/'))
         && let Ok(chain_id) = prefix.parse::<ChainId>()
     {
+        if M::NAME == FindTransactions::NAME {
+            let first_page = read_chain_page(&client, &build_method(None, 1), options).await;
+            is_own_chain_restricted = first_page.ok().and_then(|page| page.is_restricted);
+        }
         (client, options) = (client.connect_ancestor(chain_id).await?, ReadOptions::FINALIZED);
-        searched_ancestors.push(client.clone());
         cursor = (!rest.is_empty()).then(|| rest.to_owned());
     }
     loop {
         let (info, method) = (client.get_genesis(), build_method(cursor, limit - items.len() as u32));
-        let Page { items: new_items, next_cursor, previous_chain_id } =
-            match client.read(&method, options).await {
-                Err(error) if client.is_before_genesis(&error) => Page {
-                    previous_chain_id: info.genesis.get_predecessor_tip().map(|tip| tip.chain_id),
-                    ..Page::new(Vec::new(), None)
-                },
-                response => response?.value,
-            };
+        let Page { items: new_items, next_cursor, previous_chain_id, is_restricted: is_page_restricted } =
+            read_chain_page(&client, &method, options).await?;
+        is_restricted = merge_restrictions(is_restricted, is_page_restricted);
+        if info.chain_id == own_id {
+            is_own_chain_restricted = is_restricted;
+        } else if M::NAME == FindTransactions::NAME && is_page_restricted != Some(false) {
+            let has_fewer_rights = (is_own_chain_restricted, is_page_restricted) == (Some(false), Some(true));
+            filtered_ancestors.push((client.clone(), has_fewer_rights));
+        }
         let is_full = items.len() + new_items.len() >= limit as usize;
         let has_progress = !new_items.is_empty();
         items.extend(new_items);
@@ -74,35 +103,22 @@ pub async fn read_page_across_chains<M: ReadMethod<Output = Page<TransactionReco
             (None, Some(chain_id)) => {
                 (client, options, cursor) =
                     (client.connect_ancestor(chain_id).await?, ReadOptions::FINALIZED, None);
-                searched_ancestors.push(client.clone());
                 continue;
             }
             (next_cursor, _) => next_cursor,
         };
-        if M::NAME == FindTransactions::NAME {
-            match check_search_coverage(own_client, &searched_ancestors).await {
-                Err(error) if !items.is_empty() => eprintln!("warning: the list may be incomplete: {error}"),
-                result => result?,
-            }
+        match check_search_coverage(own_client, &filtered_ancestors).await {
+            Err(error) if !items.is_empty() => eprintln!("warning: the list may be incomplete: {error}"),
+            result => result?,
         }
-        return Ok(Page { items, next_cursor, previous_chain_id });
-    }
-}
-
-/// Whether the node omits other wallets' records from a search. Only then does it refuse a receipt proof as forbidden.
-pub async fn is_restricted(client: &Client) -> Result<bool, ClientError> {
-    let method = GetReceiptProof { id: TransactionId([0; 32]) };
-    let Err(error) = client.read_stored(&method, ReadOptions::CONFIRMED).await else { return Ok(false) };
-    match error.get_code() {
-        Some(ErrorCode::Forbidden) => Ok(true),
-        Some(ErrorCode::NotFound | ErrorCode::HistoryUnavailable) => Ok(false),
-        _ => Err(error),
+        return Ok(Page { items, next_cursor, previous_chain_id, is_restricted });
     }
 }
 
 /// Fails if a private archive of one of `ancestors` has omitted records of a kind that the chain of `client` shows.
-async fn check_search_coverage(client: &Client, ancestors: &[Client]) -> Result<(), ClientError> {
-    for ancestor in ancestors {
+/// Each comes with whether only its page was restricted.
+async fn check_search_coverage(client: &Client, ancestors: &[(Client, bool)]) -> Result<(), ClientError> {
+    for (ancestor, has_fewer_rights) in ancestors {
         if let Some(wallet) = client.find_hidden_wallet(ancestor).await? {
             return Err(ClientError::InvalidInput(format!(
                 "the ended chain {} may have the transaction, but was not searched, because wallet {wallet} had \
@@ -110,7 +126,7 @@ async fn check_search_coverage(client: &Client, ancestors: &[Client]) -> Result<
                 ancestor.get_genesis().chain_id
             )));
         }
-        if is_restricted(ancestor).await? && !is_restricted(client).await? {
+        if *has_fewer_rights {
             return Err(ClientError::InvalidInput(format!(
                 "the ended chain {} may have the transaction, but was not searched for other wallets than those of \
                  --access-key; pass a key that is in its archive's participant_keys",

@@ -106,6 +106,7 @@ define_rules! {
         },
         FindTransactions {
             output: |viewer, page| {
+                page.is_restricted = Some(true);
                 // The reference of a batch changes if it is that of another payee.
                 page.items.retain_mut(|record| {
                     let reference = record.reference.clone();

@@ -306,17 +306,15 @@ async fn payee_of_a_batch_sees_only_its_own_payment() {
     let client = fixture.connect_client().await;
     client.add_access_key(&derive_key(UNRELATED_WALLET), None).unwrap();
     let find_records = async |reference: &str| {
-        client
-            .call(&FindTransactions {
-                reference: reference.into(),
-                cursor: None,
-                limit: None,
-                include_failed: false,
-            })
-            .await
-            .unwrap()
-            .value
-            .items
+        let method = FindTransactions {
+            reference: reference.into(),
+            cursor: None,
+            limit: None,
+            include_failed: false,
+        };
+        let page = client.call(&method).await.unwrap().value;
+        assert_eq!(page.is_restricted, Some(true));
+        page.items
     };
     assert_eq!(find_records("salary").await, []);
     let record = find_records("tip").await.remove(0);
