@@ -117,21 +117,6 @@ async def test_known_issue_listed_node_reuses_a_token_on_another_node(tmp_path: 
 
 
 @known_issue
-def test_known_issue_export_omits_a_former_customers_last_payment(cluster: Cluster) -> None:
-    export = "export postings --guardian carol --cursor-file postings.cursor --out postings.jsonl"
-    run_command(cluster, "wallet set-guardians carol --key bob")
-    run_command(cluster, "transfer --key bob --to alice --amount 10 --reference FIRST")
-    run_command(cluster, export)
-    run_command(cluster, "transfer --key bob --to alice --amount 900000 --reference CLOSING")
-    run_command(cluster, "wallet remove-guardians --key bob")
-    result = run_command(cluster, export, check=False)
-    postings = (cluster.directory.parent / "postings.jsonl").read_text()
-    assert "FIRST" in postings
-    if result.returncode == 0 and "CLOSING" not in postings:
-        raise KnownIssueError("the export has succeeded without a debit that was made under the guardian")
-
-
-@known_issue
 async def test_known_issue_understated_height_makes_a_payout_refuse(cluster: Cluster) -> None:
     run_command(cluster, "transfer --key alice --to bob --asset EUR --amount 50 --reference INV-1")
     (cluster.directory.parent / "rows.csv").write_text(f"wallet,amount,reference\n{BOB},50,INV-1\n")

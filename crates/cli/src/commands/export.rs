@@ -1,7 +1,9 @@
 //! `mesa export postings`: writes every finalized change of a balance as one line of JSON.
 
 mod cursor_file;
+mod customers;
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::Write;
 use std::os::fd::AsFd;
@@ -15,6 +17,7 @@ use mesa_client::Cursor;
 use mesa_types::ChainId;
 
 use self::cursor_file::CursorFile;
+use self::customers::{describe_removal, find_former_customers};
 use crate::output::{OutputFormat, escape_json};
 use crate::wallet::catalog::Catalog;
 use crate::wallet::keys::{WalletArgument, parse_wallet};
@@ -22,6 +25,10 @@ use crate::wallet::network::NetworkArguments;
 
 /// The cursor file is replaced at most this often, because that takes three fsyncs.
 const COMMIT_INTERVAL: Duration = Duration::from_millis(200);
+/// `--follow` looks for former customers this often.
+const CUSTOMER_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// The work of a commit and of that check follows the number of customers, so each this many add both intervals again.
+const CUSTOMERS_PER_INTERVAL: usize = 20_000;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -88,7 +95,9 @@ async fn export_postings(arguments: PostingsArguments, format: OutputFormat) -> 
         CursorFile::open(path, &output, chain_id, filter)
             .with_context(|| format!("cannot use {}", path.display()))
     };
-    let mut cursor_file = arguments.cursor_file.as_deref().map(open_cursor_file).transpose()?;
+    let (mut cursor_file, customers) =
+        arguments.cursor_file.as_deref().map(open_cursor_file).transpose()?.unzip();
+    let (mut customers, mut former_customers) = (customers.unwrap_or_default(), BTreeSet::new());
     let stored_cursor = cursor_file.as_ref().and_then(CursorFile::get_stored_cursor);
     let mut cursor = stored_cursor
         .unwrap_or(Cursor { chain_id: arguments.after_chain, ..Cursor::from_height(arguments.after_height) });
@@ -102,10 +111,26 @@ async fn export_postings(arguments: PostingsArguments, format: OutputFormat) -> 
     };
     // Only a cursor that a node has accepted is stored.
     cursor.chain_id = Some(chain_id);
-    cursor_file.as_mut().map_or(Ok(()), |file| file.commit_rows(cursor))?;
+    cursor_file.as_mut().map_or(Ok(()), |file| file.commit_rows(cursor, &customers))?;
     let last_height = if arguments.follow { u64::MAX } else { feed.get_tip_height() };
-    let (mut commit_time, mut row_count) = (Instant::now(), 0);
-    while cursor.height < last_height {
+    let (mut commit_time, mut check_time, mut row_count) = (Instant::now(), Instant::now(), 0);
+    loop {
+        let (is_complete, interval_factor) =
+            (cursor.height >= last_height, 1 + (customers.len() / CUSTOMERS_PER_INTERVAL) as u32);
+        let is_check_due =
+            arguments.follow && check_time.elapsed() >= CUSTOMER_CHECK_INTERVAL * interval_factor;
+        if let Some(guardian) = filter.guardian.filter(|_| is_complete || is_check_due) {
+            match find_former_customers(&client, guardian, &customers).await {
+                Err(error) if arguments.follow && error.is_retryable() => {
+                    eprintln!("warning: cannot check the customers' guardians yet: {error}");
+                }
+                result => former_customers = result.context("cannot check the customers' guardians")?,
+            }
+            check_time = Instant::now();
+        }
+        if is_complete || !former_customers.is_empty() {
+            break;
+        }
         let (batch, mut lines) = match feed.receive_batch().await {
             // The client has retried for 15 s. Pruned history does not return.
             Err(error)
@@ -130,11 +155,30 @@ async fn export_postings(arguments: PostingsArguments, format: OutputFormat) -> 
             Some(file) => file.append_rows(&lines)?,
             None => output.write_all(&lines).context("cannot write the output")?,
         }
+        if filter.guardian.is_some() {
+            customers.extend(batch.postings.iter().map(|posting| posting.wallet));
+        }
         (cursor, row_count) = (batch.cursor, row_count + batch.postings.len());
-        if commit_time.elapsed() >= COMMIT_INTERVAL || cursor.height >= last_height {
-            cursor_file.as_mut().map_or(Ok(()), |file| file.commit_rows(cursor))?;
+        if commit_time.elapsed() >= COMMIT_INTERVAL * interval_factor || cursor.height >= last_height {
+            cursor_file.as_mut().map_or(Ok(()), |file| file.commit_rows(cursor, &customers))?;
             commit_time = Instant::now();
         }
+    }
+    if let Some(guardian) = filter.guardian.filter(|_| !former_customers.is_empty()) {
+        // The report precedes the commit, so that a crash can only repeat it.
+        for wallet in &former_customers {
+            eprintln!("error: {}", describe_removal(*wallet, guardian));
+            customers.remove(wallet);
+        }
+        cursor_file.as_mut().map_or(Ok(()), |file| file.commit_rows(cursor, &customers))?;
+        let height = cursor.height;
+        let options = match cursor_file {
+            Some(_) => String::new(),
+            None => format!(" with --after-height {height} --after-chain {chain_id}"),
+        };
+        anyhow::bail!(
+            "the other wallets' postings are exported up to height {height}; repeat the command{options} to continue"
+        );
     }
     cursor_file.map_or(Ok(()), |file| file.check_no_further_bytes())?;
     let height = cursor.height;

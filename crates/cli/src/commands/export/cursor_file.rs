@@ -4,6 +4,7 @@
 //! cursor file is replaced. Rows beyond that length may be another program's, so a restart does not remove them. It
 //! compares them with the rows that it would write.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Seek, SeekFrom};
 use std::os::fd::{AsFd, AsRawFd};
@@ -13,13 +14,22 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context as _, bail, ensure};
 use mesa_api::PostingFilter;
 use mesa_client::Cursor;
-use mesa_types::ChainId;
+use mesa_types::{ChainId, WalletId};
 use serde::{Deserialize, Serialize};
 
 const VERSION: u32 = 1;
 const ROW_PREFIX: &[u8] = br#"{"height":"#;
 
 /// The content of the cursor file.
+#[derive(Serialize, Deserialize)]
+struct Content<C> {
+    /// See [`super::customers`].
+    #[serde(default)]
+    customers: C,
+    #[serde(flatten)]
+    progress: Progress,
+}
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Progress {
     version: u32,
@@ -71,13 +81,14 @@ fn find_intact_length(output: &File, committed_bytes: u64) -> std::io::Result<u6
 }
 
 impl CursorFile {
-    /// Locks `output`, and reads the cursor file at `path` if it exists. It does not create that.
+    /// Locks `output`, and reads the cursor file at `path` if it exists. It does not create that. Also returns its
+    /// customers.
     pub fn open(
         path: &Path,
         output: &File,
         chain_id: ChainId,
         filter: PostingFilter,
-    ) -> anyhow::Result<Self> {
+    ) -> anyhow::Result<(Self, BTreeSet<WalletId>)> {
         ensure!(
             output.metadata()?.is_file(),
             "--cursor-file needs --out or `>> FILE`, because rows in a pipe cannot be withdrawn after a crash"
@@ -96,10 +107,11 @@ impl CursorFile {
         let mut output = output.try_clone()?;
         output.seek(SeekFrom::End(0))?;
         let metadata = output.metadata()?;
-        let stored: Option<Progress> = match std::fs::read(path) {
+        let content: Option<Content<_>> = match std::fs::read(path) {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => None,
             text => Some(serde_json::from_slice(&text?).context("it is not a cursor file")?),
         };
+        let (stored, customers) = content.map(|content| (content.progress, content.customers)).unzip();
         let verified_bytes = stored.map_or(metadata.len(), |stored| stored.output_bytes);
         let mut file = Self {
             path: path.into(),
@@ -121,7 +133,7 @@ impl CursorFile {
                 last_byte == *b"\n",
                 "the output ends within a line; remove that line, or use another output"
             );
-            return Ok(file);
+            return Ok((file, BTreeSet::new()));
         };
         ensure!(version == VERSION, "its version is {version}, expected {VERSION}");
         ensure!(
@@ -144,7 +156,7 @@ impl CursorFile {
             file.output.set_len(file.total_bytes)?;
             file.output.seek(SeekFrom::End(0))?;
         }
-        Ok(file)
+        Ok((file, customers.unwrap_or_default()))
     }
 
     pub fn get_stored_cursor(&self) -> Option<Cursor> {
@@ -213,13 +225,13 @@ impl CursorFile {
     }
 
     /// Stores that the output has the rows up to `cursor`.
-    pub fn commit_rows(&mut self, cursor: Cursor) -> anyhow::Result<()> {
+    pub fn commit_rows(&mut self, cursor: Cursor, customers: &BTreeSet<WalletId>) -> anyhow::Result<()> {
         self.output.sync_data().context("cannot write the output")?;
         self.check_output()?;
         let (filter, output_inode) = (self.filter, self.output.metadata()?.ino());
         let progress =
             Progress { version: VERSION, cursor, filter, output_inode, output_bytes: self.verified_bytes };
-        mesa_files::replace_file(&self.path, &serde_json::to_vec(&progress)?)
+        mesa_files::replace_file(&self.path, &serde_json::to_vec(&Content { customers, progress })?)
             .with_context(|| format!("cannot write {}", self.path.display()))?;
         self.stored = Some(progress);
         Ok(())
