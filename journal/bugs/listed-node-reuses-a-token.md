@@ -14,6 +14,9 @@
 - The client signs each request. A could then still read the answers that it relays, but ask for nothing else. That replaces bearer tokens, on which `curl` and released clients depend.
 - The client signs an ephemeral key exchange, and authenticates its messages with that key. A can relay the exchange, but does not learn the key. This needs no configuration, and also replaces bearer tokens.
 
+**The smallest compatible design** was traced, but not built. A token gets a claim with an ephemeral public key, which 0.4.0 ignores, so a node cannot force a downgrade. A later node accepts such a token only with a signature of that key on each request. A claim alone, such as the node's id, would pass the test below and stop no node that relays the challenge.
+It costs a signature check per read, and changes calls, batches, subscriptions and the gateways' feed in three libraries. A could still repeat the client's own requests, and use the token on every node of 0.4.0.
+
 **Wrong guess.** This entry claimed that no fix exists without new configuration. A second reader refuted that with the key exchange.
 
 **Test.** `test_known_issue_listed_node_reuses_a_token_on_another_node` is expected to fail.

@@ -1,9 +1,9 @@
 //! The time by which tokens expire, on a node whose system clock may be wrong.
 
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
-use mesa_api::read_token_clock;
+use mesa_api::{MAX_TOKEN_LIFETIME_SECONDS, read_token_clock};
 use parking_lot::Mutex;
 
 /// A block's time may differ from a correct clock by this much when the block is confirmed.
@@ -11,11 +11,16 @@ const TOLERATED_OFFSET_MS: u64 = 5000;
 /// A wrong clock keeps its offset for this long. In a catch-up, and while block times stand still, the offset changes.
 const STEADY_DURATION: Duration = Duration::from_secs(2);
 const MAX_STEADY_DRIFT_MS: u64 = 1000;
+/// A block time that is further ahead counts only if it is steady. If a quorum has misdated the block, clients would
+/// refuse the `exp` of every challenge until that date.
+const MAX_BLOCK_LEAD_SECONDS: u64 = MAX_TOKEN_LIFETIME_SECONDS / 2;
 
 #[derive(Default)]
 pub(crate) struct TokenClock {
     /// The seconds by which block times are steadily ahead of the system clock, or 0.
     offset_seconds: AtomicI64,
+    /// The time of the latest confirmed block, in Unix seconds. It bounds the present also while block times stand still.
+    block_time: AtomicU64,
     /// The first of the latest blocks that all had about the same offset, with that offset in milliseconds.
     first_sample: Mutex<Option<(Instant, i64)>>,
 }
@@ -23,6 +28,7 @@ pub(crate) struct TokenClock {
 impl TokenClock {
     /// Compares the time of a block that was just confirmed with the system clock.
     pub fn record_block_time(&self, block_time_ms: u64) {
+        self.block_time.store(block_time_ms / 1000, Relaxed);
         let system_time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
         self.record_offset(Instant::now(), (block_time_ms as i64).saturating_sub(system_time_ms as i64));
     }
@@ -43,7 +49,9 @@ impl TokenClock {
     pub fn read_bounds(&self) -> (u64, u64) {
         let system_time = read_token_clock();
         let chain_time = system_time.saturating_add_signed(self.offset_seconds.load(Relaxed));
-        (system_time.min(chain_time), system_time.max(chain_time))
+        let block_lead = Some(self.block_time.load(Relaxed).saturating_sub(system_time))
+            .filter(|lead| (TOLERATED_OFFSET_MS / 1000 + 1..=MAX_BLOCK_LEAD_SECONDS).contains(lead));
+        (system_time.min(chain_time), chain_time.max(system_time + block_lead.unwrap_or(0)))
     }
 
     /// Returns the later bound.
@@ -55,6 +63,16 @@ impl TokenClock {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn token_that_expired_before_the_latest_block_is_not_valid_at_the_later_bound() {
+        let (clock, block_time) = (TokenClock::default(), read_token_clock() + 3600);
+        clock.record_block_time(block_time * 1000);
+        let (earliest_time, latest_time) = clock.read_bounds();
+        assert!(earliest_time < block_time && latest_time == block_time, "{earliest_time} {latest_time}");
+        clock.record_block_time((block_time + MAX_BLOCK_LEAD_SECONDS) * 1000);
+        assert!(clock.read_time() < block_time);
+    }
 
     #[test]
     fn only_a_steady_offset_counts_and_it_ends_with_the_first_agreeing_block() {
