@@ -290,13 +290,17 @@ impl From<Event> for EventInfo {
 }
 
 /// Returns the accounts whose balance, held amount or existence `event` changes or concerns.
-pub fn list_event_accounts(event: &Event) -> impl Iterator<Item = AccountId> + use<> {
+pub fn list_event_accounts(event: &EventInfo) -> impl Iterator<Item = AccountId> + use<> {
     let accounts = match *event {
-        Event::Fee(change) | Event::Debit(change) | Event::Credit(change) => [Some(change.account), None],
-        Event::AccountOpened { account, .. } | Event::AccountFrozen { account, .. } => [Some(account), None],
-        Event::HoldPlaced { from, to, .. }
-        | Event::HoldChanged { from, to, .. }
-        | Event::HoldClosed { from, to, .. } => [Some(from), Some(to)],
+        EventInfo::Fee(change) | EventInfo::Debit(change) | EventInfo::Credit(change) => {
+            [Some(change.account), None]
+        }
+        EventInfo::AccountOpened { account, .. } | EventInfo::AccountFrozen { account, .. } => {
+            [Some(account), None]
+        }
+        EventInfo::HoldPlaced { from, to, .. }
+        | EventInfo::HoldChanged { from, to, .. }
+        | EventInfo::HoldClosed { from, to, .. } => [Some(from), Some(to)],
         _ => [None, None],
     };
     accounts.into_iter().flatten()

@@ -278,7 +278,7 @@ impl IndexedBlock {
         self.account_receipts.get_or_init(|| {
             let mut pairs = Vec::new();
             for (index, receipt) in (0..).zip(receipts.iter()) {
-                let accounts = receipt.iter_events().flat_map(|event| list_event_accounts(&event));
+                let accounts = receipt.iter_events().flat_map(|event| list_event_accounts(&event.into()));
                 pairs.extend(accounts.map(|account| (account, index)));
             }
             pairs.sort_unstable();

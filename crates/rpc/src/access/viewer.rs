@@ -1,6 +1,6 @@
 //! Decides which wallets, accounts and records the keys of a connection may see, and removes the rest from an answer.
 
-use mesa_api::{AccountInfo, BalanceEvent, EventInfo, Trade, TransactionRecord};
+use mesa_api::{AccountInfo, BalanceEvent, EventInfo, Trade, TransactionRecord, list_event_accounts};
 use mesa_storage::StateView;
 use mesa_types::{AccountId, Instruction, Transaction, TransactionId, WalletId};
 
@@ -21,20 +21,6 @@ pub(super) fn require_access(
     holders: &str,
 ) -> RpcResult<()> {
     if is_allowed { Ok(()) } else { Err(build_forbidden_error(subject, holders)) }
-}
-
-/// Like [`mesa_api::list_event_accounts`].
-fn iter_accounts(event: &EventInfo) -> impl Iterator<Item = AccountId> {
-    use EventInfo::*;
-    let accounts = match *event {
-        Fee(change) | Debit(change) | Credit(change) => [Some(change.account), None],
-        AccountOpened { account, .. } | AccountFrozen { account, .. } => [Some(account), None],
-        HoldPlaced { from, to, .. } | HoldChanged { from, to, .. } | HoldClosed { from, to, .. } => {
-            [Some(from), Some(to)]
-        }
-        _ => [None, None],
-    };
-    accounts.into_iter().flatten()
 }
 
 impl<'a> Viewer<'a> {
@@ -97,7 +83,7 @@ impl<'a> Viewer<'a> {
         record: &TransactionRecord,
         accounts: &[AccountId],
     ) -> RpcResult<()> {
-        let event_accounts = record.receipt.events.iter().flat_map(iter_accounts);
+        let event_accounts = record.receipt.events.iter().flat_map(list_event_accounts);
         event_accounts
             .filter(|id| accounts.binary_search(id).is_ok())
             .try_for_each(|id| self.check_account(id))
@@ -106,14 +92,6 @@ impl<'a> Viewer<'a> {
     fn is_own_event(&self, event: &EventInfo) -> bool {
         use EventInfo::*;
         match *event {
-            Fee(_)
-            | Debit(_)
-            | Credit(_)
-            | AccountOpened { .. }
-            | AccountFrozen { .. }
-            | HoldPlaced { .. }
-            | HoldChanged { .. }
-            | HoldClosed { .. } => iter_accounts(event).any(|account| self.can_see_account(account)),
             WalletOpened { wallet } | SeatFrozen { wallet, .. } | WalletRecovered { wallet } => {
                 self.can_see_wallet(wallet)
             }
@@ -122,13 +100,7 @@ impl<'a> Viewer<'a> {
             | OrderExpired(order)
             | OrderReduced { order, .. }
             | Fill { maker: order, .. } => self.can_see_wallet(order.wallet),
-            AssetCreated { .. }
-            | MarketCreated { .. }
-            | SetScheduled { .. }
-            | MarketStatusSet { .. }
-            | PaymentFailed { .. }
-            | InstructionStarted { .. }
-            | Unknown => false,
+            _ => list_event_accounts(event).any(|account| self.can_see_account(account)),
         }
     }
 
