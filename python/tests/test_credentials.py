@@ -1,4 +1,4 @@
-"""An error has no secret of a node's URL."""
+"""An error or a log has no secret of a node's URL."""
 
 import traceback
 from pathlib import Path
@@ -6,11 +6,14 @@ from pathlib import Path
 import pytest
 from conftest import Cluster, reserve_ports, run_cluster
 from test_known_issues import run_command
+from test_known_storage_issues import Network, network, wait_until
 from test_successors import stop_validator
 
 from mesa_client import Client, ClientOptions, Wallet
 from mesa_client.errors import MesaError
 from mesa_client.payment_queue import PaymentQueue
+
+__all__ = ["network"]
 
 
 @pytest.mark.parametrize("scheme", ["http", "https", "ftp"])
@@ -56,3 +59,16 @@ def test_retirement_shows_only_the_host_of_an_archive(tmp_path: Path, output: st
             result = run_command(cluster, command)
     assert f"ws://127.0.0.1:{port}/..." in result.stdout
     assert "dummy" not in result.stdout + result.stderr
+
+
+def test_logs_show_only_the_host_of_an_archive_and_of_a_validator(network: Network) -> None:
+    (validator,), archive = network.create_validators(1), f"127.0.0.1:{network.base_port + 25}"
+    gateway = network.create_node("gateway", "gateway", 20, 21)
+    gateway.settings.append(f"validator_addresses = ['ws://bank:dummy-1@{validator.address}/?key=dummy-2']")
+    network.environment["RUST_LOG"] = "debug"
+    network.start_node(gateway)
+    wait_until("the gateway logs a failure", lambda: f"ws://{validator.address}/..." in gateway.read_log())
+    network.start_node(validator, f"archive_addresses = ['ws://bank:dummy-1@{archive}/dummy-2']")
+    wait_until("the validator logs a failure", lambda: f"ws://{archive}/..." in validator.read_log())
+    gateway.wait_for_blocks(1)
+    assert "dummy" not in gateway.read_log() + validator.read_log()
