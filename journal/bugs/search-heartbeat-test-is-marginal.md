@@ -4,8 +4,8 @@
 
 **Symptom.** `resumed_subscription_sends_heartbeats_while_it_searches_the_index` got its first record instead of a heartbeat.
 
-**Cause.** The test delayed each read of the history store by 50 ms, and assumed that the search takes over the heartbeat interval of 1 s. In a traced failure it took about 17 reads and just under 1 s, so no heartbeat was due. The node was right.
+**Wrong guess.** The test delays each read of the history store by 50 ms, and a traced failure took about 17 reads, just under the heartbeat interval of 1 s. The delay was therefore raised to 250 ms.
 
-**Fix.** Each read takes 250 ms, so four suffice. The assertion is unchanged.
+**Cause.** A [read that overlapped a pruning](read-overlaps-pruning.md) failed, which ended the search early.
 
-**Cost.** The test takes 6 s more.
+**Fix.** That read is fixed, and the delay is 50 ms again. The test then passed 60 of 60 runs on a loaded host.

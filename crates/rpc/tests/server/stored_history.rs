@@ -151,8 +151,7 @@ async fn statuses_read_the_blocks_of_their_records_concurrently() {
 async fn resumed_subscription_sends_heartbeats_while_it_searches_the_index() {
     let directory = tempfile::tempdir().unwrap();
     let (fixture, objects) = build_pruned_chain(&directory).await;
-    // The number of reads depends on the index merges. It is over 10, and 4 must outlast a heartbeat interval.
-    *objects.delay.lock() = Duration::from_millis(250);
+    *objects.delay.lock() = Duration::from_millis(50);
     for after_height in [0, 2] {
         let topic = json!({ "type": "accounts", "accounts": Vec::from_iter(0..50) });
         let params = json!({ "subscription": 1, "topic": topic, "commitment": "confirmed", "afterHeight": after_height });
