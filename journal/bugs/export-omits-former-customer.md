@@ -9,7 +9,7 @@
 **Fix.** The cursor file lists the wallets that have a row. After the last page, and periodically with `--follow`, the export reads their guardians in a later state. It names each wallet that has left, forgets it, and fails. The report precedes the commit, so a crash can only repeat it.
 The export cannot fetch the missing rows itself, because a private node refuses them to a former guardian.
 
-**Cost.** One `getWallet` per customer and check, and about 8 bytes of the cursor file. Each 20,000 customers add 200 ms between commits and 10 s between checks. Every removal fails one run, even if no row is missing, and a stranger can cause that by naming the guardian and leaving.
+**Cost.** One `getWallet` per customer and check, and about 8 bytes of the cursor file. A check of 50,000 ids that no wallet has took 2 s on loopback, with a development build on a loaded host. Each 20,000 customers add 200 ms between commits and 10 s between checks. Every removal fails one run, even if no row is missing, and a stranger can cause that by naming the guardian and leaving.
 
 **Still open.** The export does not know a wallet that joined and left between two runs, or that has no row under this cursor file. A cursor file of 0.4.0 lists none. It also misses a wallet that has returned before the check. These options were examined, but not built:
 

@@ -12,6 +12,8 @@
 - Zero the roots of seats, orders and holds in both `state` and `getBlock.stateHash`. Released clients compare only those two, so they keep working. The cost is a second hash for each recent height, and old and new validators disagree during an upgrade.
 - Salt the leaves. That changes the state hash, so it needs a rules version, in both executors. `journal/access-control.md` describes the same for accounts.
 
+The first was tried with a proxy that answers `forbidden`. `mesa transfer --trust-node` then fails with "no validator proves the assets and markets", in 0.4.0 and since, because the libraries read the catalog, the fee, keys and nonces only through this method. So a refusal stops every wallet on a private node until its client is rewritten.
+
 The second was then traced through the code, but not built. It can work, and needs all of these:
 
 - The account table's root must be zero too. It then salts the real `state_hash`, which old blocks and earlier answers have disclosed.
