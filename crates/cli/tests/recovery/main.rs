@@ -12,12 +12,14 @@ mod history;
 mod log_damage;
 mod long_predecessor;
 mod payment_queue;
+mod released_network;
 mod replacement;
 mod second_process;
 mod successor_clients;
 mod support;
 mod trimming;
 mod upgrade;
+mod upgrade_5375cf57;
 mod upgrade_ff3b092f;
 
 use std::path::Path;
