@@ -3,26 +3,33 @@
 //! The client reads the plain answer instead. Validators with over 1/3 of the stake must then give it too, unless
 //! [`crate::ClientOptions::trusts_node`] is set.
 
+use std::future::ready;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
 
-use futures_util::future::try_join_all;
+use futures_util::FutureExt;
+use futures_util::future::{try_join, try_join_all};
 use mesa_api::limits::MAX_PAGE_ITEMS;
 use mesa_api::methods::{
-    GetBalance, GetBalances, GetBalancesAtHeight, GetBlock, GetHeaders, GetStateProof, GetTransaction, Submit,
+    GetBalance, GetBalances, GetBalancesAtHeight, GetBlock, GetHeaders, GetStateProof, GetTransaction,
+    GetTransactionStatuses, Submit,
 };
 use mesa_api::{
     AccountInfo, Context, ErrorCode, ReadOptions, Receipt, Response, RpcError, StateProofInfo,
     TransactionRecord, TransactionStatus,
 };
 use mesa_types::state::StateCommitment;
-use mesa_types::{AccountId, AssetId, BlockHeader, TransactionId, WalletId};
+use mesa_types::{AccountId, AssetId, BlockHeader, Slot, TransactionId, WalletId};
+use tokio::sync::SetOnce;
 
 use crate::checks::require;
 use crate::proof::decode_state_commitment;
-use crate::{Client, ClientError, Connection};
+use crate::tracker::build_key;
+use crate::{Client, ClientError, Connection, SignedTransaction};
 
 const CONCURRENT_LOOKUPS: usize = 64;
+const MAX_SIMULTANEOUS_ATTEMPTS: usize = 6;
 
 /// Returns the options of a read that reflects at least the block of `context`.
 fn build_options(context: Context) -> ReadOptions {
@@ -122,17 +129,58 @@ impl Client {
         self.confirm_answer("the state", confirm_hash).await.map(|()| (context, value, commitment))
     }
 
+    /// No method reads `held` at a past height. So if it changes between two nodes' answers, all nodes are asked at once
+    /// for a slot that has not come yet, and then answer from about the same block.
     pub(crate) async fn read_confirmed_balance(
         &self,
         connection: &Connection,
         account: AccountId,
         options: ReadOptions,
     ) -> Result<Response<AccountInfo>, ClientError> {
-        let Response { context, value } =
-            self.read_checked(connection.clone(), &GetBalance { account }, options).await?;
+        let (method, start_time) = (&GetBalance { account }, Instant::now());
+        let mut response = self.read_checked(connection.clone(), method, options).await?;
+        let has_changed = &AtomicBool::new(false);
+        let mut result = self.confirm_balance(account, ready(&response), None, has_changed).await;
+        // The chain has advanced by one such attempt, and the next one needs as long to reach the nodes.
+        let slot_count =
+            2 + 2 * start_time.elapsed().as_millis() as u64 / self.get_genesis().genesis.slot_duration_ms;
+        for _ in 0..MAX_SIMULTANEOUS_ATTEMPTS {
+            if result.is_ok() || !has_changed.swap(false, Ordering::Relaxed) {
+                break;
+            }
+            let options = options.with_min_slot(Slot(response.context.slot.0.saturating_add(slot_count)));
+            let next = SetOnce::new();
+            let read_next = async {
+                next.set(self.read_checked(connection.clone(), method, options).await?).ok();
+                Ok::<_, ClientError>(next.wait().await.clone())
+            };
+            let confirm = self.confirm_balance(account, next.wait().shared(), Some(options), has_changed);
+            (response, result) = try_join(read_next, confirm.map(Ok)).await?;
+        }
+        result.map(|()| response)
+    }
+
+    /// Fails unless enough nodes confirm `response`. With `early_options`, each is asked before `response` arrives. Sets
+    /// `has_changed` if one has another value in a field that no method reads at a past height.
+    async fn confirm_balance(
+        &self,
+        account: AccountId,
+        response: impl Future<Output = &Response<AccountInfo>> + Clone,
+        early_options: Option<ReadOptions>,
+        has_changed: &AtomicBool,
+    ) -> Result<(), ClientError> {
+        let (method, response) = (&GetBalance { account }, &response);
         let confirm_balance = |connection: Connection| async move {
+            let early = match early_options {
+                Some(options) => Some(self.read_checked(connection.clone(), method, options).await?),
+                None => None,
+            };
+            let Response { context, value } = response.clone().await.clone();
             let options = build_options(context);
-            let other = self.read_checked(connection.clone(), &GetBalance { account }, options).await?;
+            let other = match early.filter(|early| early.context.slot >= context.slot) {
+                Some(early) => early,
+                None => self.read_checked(connection.clone(), method, options).await?,
+            };
             // Only the slot is bounded by `min_context_slot`, and the balance is compared at the height.
             if other.context != context {
                 let method = GetBlock { height: Some(context.height) };
@@ -142,6 +190,7 @@ impl Client {
             }
             // The account may have changed since. Only its balance can be read for a past height, so the rest must be equal.
             let has_other_change = AccountInfo { balance: value.balance, ..other.value } != value;
+            has_changed.fetch_or(has_other_change, Ordering::Relaxed);
             if other.value == value || has_other_change || other.context.height == context.height {
                 return Ok(other.value == value);
             }
@@ -157,8 +206,27 @@ impl Client {
                 .flatten()
                 .any(|past| (past.id, past.balance) == (account, value.balance)))
         };
-        self.confirm_answer(&format!("the balance of account {account}"), confirm_balance).await?;
-        Ok(Response { context, value })
+        self.confirm_answer(&format!("the balance of account {account}"), confirm_balance).await
+    }
+
+    /// Fails unless validators with over 1/3 of the stake, or a trusted node, say that `transaction` is superseded or
+    /// has expired. A private node shows the transaction that took its nonce only to the parties of that one.
+    pub async fn confirm_unexecuted(&self, transaction: &SignedTransaction) -> Result<(), ClientError> {
+        let (id, method) =
+            (transaction.id, &GetTransactionStatuses { transactions: vec![build_key(transaction)] });
+        let is_unexecuted = |statuses: &[TransactionStatus]| {
+            matches!(statuses, [TransactionStatus::Superseded | TransactionStatus::Expired])
+        };
+        self.retry_verified_call(|connection| async move {
+            let Response { context, value } =
+                self.read_checked(connection, method, ReadOptions::CONFIRMED).await?;
+            require!(is_unexecuted(&value), "transaction {id} has executed or can still execute");
+            let confirm_status = |connection| async move {
+                Ok(is_unexecuted(&self.read_checked(connection, method, build_options(context)).await?.value))
+            };
+            self.confirm_answer(&format!("the status of transaction {id}"), confirm_status).await
+        })
+        .await
     }
 
     /// Fails unless each of `accounts` has the wallet and the asset that are given with it.

@@ -137,6 +137,9 @@ pub async fn run_subcommand(
         Command::Sign { signer, yes } => {
             let (mut draft, (wallet, key)) =
                 (read_draft(&signer.file)?, signer.read_current_key(&client, network).await?);
+            // Whoever has the file can submit it, so this may be the last step on the payer's machine.
+            let state = network.open_state_directory(&client)?;
+            state.check_unproven(&client, draft.get_body(), Some(draft.compute_id())).await?;
             let (_, terms) = describe_terms(&client, &draft).await?;
             // An external signer must not sign before the approval. A wrong key gets its error without a question.
             if !yes && draft.get_body().iter_signers().any(|signer| signer == wallet) {

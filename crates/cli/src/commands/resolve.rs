@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, ensure};
 use mesa_api::{Commitment, ReadOptions, Receipt, Response};
-use mesa_client::Resolution;
+use mesa_client::{Outcome, Resolution, SignedTransaction};
 use mesa_types::{ChainId, Slot, TransactionId};
 
 use crate::output::OutputFormat;
@@ -75,7 +75,7 @@ impl Report {
         directory: &StateDirectory,
     ) -> anyhow::Result<()> {
         let (client, journal_state) = (sender.get_client(), journal.get_state());
-        let (Some(_), Some(slot), Some(receipt)) =
+        let (Some(attempt), Some(slot), Some(receipt)) =
             (journal_state.get_command_attempt(), self.slot, &self.receipt)
         else {
             return Ok(());
@@ -85,7 +85,8 @@ impl Report {
             None => (client.clone(), sender.commitment),
         };
         if receipt.id == self.id {
-            directory.remove_repeated(&client, sender.wallet.get_id(), journal_state, Some(slot)).await;
+            let wallet = attempt.transaction.envelope.wallet;
+            directory.remove_repeated(&client, wallet, journal_state, Some(slot)).await;
         } else if let Some(status) =
             journal_state.find_repetition_status(&client, receipt, slot, commitment).await?
         {
@@ -99,6 +100,7 @@ impl Report {
             let cause = match (self.earlier_chain_id, self.status) {
                 (Some(chain_id), _) => format!("chain {chain_id} ended without it"),
                 (None, "expired") => "it has expired".into(),
+                (None, "superseded") => "another transaction consumed its nonce".into(),
                 (None, _) => "it did not reach this chain".into(),
             };
             return format!("Transaction {} will never apply: {cause}", self.id);
@@ -153,6 +155,35 @@ async fn resolve_unjournaled(sender: &Sender, id: TransactionId, action: Action)
     })
 }
 
+/// Sends another wallet's `transaction` again. Only that wallet could consume its nonce.
+async fn resolve_cosigned(
+    sender: &Sender,
+    transaction: &SignedTransaction,
+    action: Action,
+) -> anyhow::Result<Report> {
+    let (client, id, wallet) = (sender.get_client(), transaction.id, transaction.envelope.wallet);
+    ensure!(
+        action == Action::Resend,
+        "only wallet {wallet} can cancel transaction {id}; omit --cancel to send it again"
+    );
+    let mut tracker = client.track_transactions(std::slice::from_ref(transaction), true);
+    tracker.wait_for_outcomes(sender.commitment).await?;
+    let (outcomes, result) = tracker.prove_or_replace_outcomes(sender.commitment).await;
+    match (tracker.get_states()[0].get_resolution(), &outcomes[0]) {
+        (Some(resolution), _) => return Ok(Report::new((id, Some(resolution.clone())))),
+        (None, Outcome::Executed(_)) => result?,
+        (None, _) => {}
+    }
+    client.confirm_unexecuted(transaction).await.with_context(|| {
+        format!(
+            "only wallet {wallet} can cancel transaction {id}, which a validator reports as {}",
+            outcomes[0]
+        )
+    })?;
+    let status = if outcomes[0] == Outcome::Superseded { "superseded" } else { "expired" };
+    Ok(Report { status, ..Report::new((id, None)) })
+}
+
 /// Proves how the transactions in the `journal` of an earlier chain ended. It omits a payout's rows whose recorded
 /// ending the recovery has kept.
 async fn resolve_earlier_journal(sender: &Sender, journal: &Journal) -> anyhow::Result<Vec<Report>> {
@@ -204,6 +235,7 @@ pub fn run_command(
                 }
             }
             journals.retain(|journal| !matches!(journal.get_path().try_exists(), Ok(false)));
+            journals.extend(directory.open_cosigned(wallet.get_id())?);
             if let Some(id) = id {
                 journals = select_journals(journals, id);
             }
@@ -219,7 +251,11 @@ pub fn run_command(
                 let path = journal.get_path().display().to_string();
                 eprintln!("Resolving {path}");
                 let first_index = reports.len();
-                if directory.chain_id == state.chain_id {
+                let transaction = journal.get_state().attempts[0].transaction.clone();
+                if directory.chain_id == state.chain_id && transaction.envelope.wallet != wallet.get_id() {
+                    let report = resolve_cosigned(&sender, &transaction, action).await;
+                    reports.push(report.with_context(|| format!("{path} is unresolved; do not pay again"))?);
+                } else if directory.chain_id == state.chain_id {
                     let resolve_journal = async {
                         let action =
                             if cancel { action } else { select_action(&sender, journal.get_state()).await? };

@@ -66,6 +66,10 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
                 let id_policy = IdPolicy::new(&client, network.allow_wallet_ids, None);
                 let catalog = Catalog::read_verified(&client).await?;
                 let draft = build_draft(&client, &catalog, &arguments, &id_policy).await?;
+                network
+                    .open_state_directory(&client)?
+                    .check_unproven(&client, draft.get_body(), None)
+                    .await?;
                 create_draft_file(&client, &catalog, &draft, &arguments.file, output).await
             }
             Command::Draft(command) => draft::run_subcommand(command, &network, true, output).await,

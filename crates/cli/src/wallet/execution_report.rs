@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use anyhow::{Context, bail};
 use mesa_api::methods::GetSlot;
-use mesa_api::{Commitment, EventInfo, ReadOptions, TransactionRecord, WalletAddress};
+use mesa_api::{Commitment, ErrorCode, EventInfo, ReadOptions, TransactionRecord, WalletAddress};
 use mesa_client::{Client, Outcome, SignedTransaction};
 use mesa_types::{Code, Envelope, Slot, TransactionId};
 
@@ -158,6 +158,9 @@ impl ExecutionReport {
         };
         let is_proven = match record {
             Some(_) => result.map(|()| true).with_context(|| describe_missing_proof(id))?,
+            None if result.is_err_and(|error| error.get_code() == Some(ErrorCode::Forbidden)) => {
+                client.confirm_unexecuted(transaction).await.is_ok()
+            }
             None => {
                 tracker.get_states()[0].get_resolution().is_some_and(|resolution| !resolution.is_applied())
             }

@@ -392,3 +392,79 @@ fn reported_journal_is_removed_durably() {
     // Inotify reports no fsync, but only that opens the directory after the removal.
     assert!(events.ends_with(&[ReadFlags::DELETE, ReadFlags::OPEN | ReadFlags::ISDIR]), "{events:?}");
 }
+
+/// Writes a settlement of Alice's that Bob has signed too.
+pub fn sign_settlement(shell: &Shell, name: &str) {
+    shell.run_text(&format!(
+        "settle create {name} --leg alice,bob,11,USD --leg bob,alice,10,EUR --expires-in 1h"
+    ));
+    for wallet in ["alice", "bob"] {
+        shell.run_text(&format!("settle sign {name} --key {wallet} --yes"));
+    }
+}
+
+#[test]
+fn cosigner_resolves_an_interrupted_settlement() {
+    let shell = Shell::start(1);
+    for (name, expected) in [("first.json", "applied"), ("second.json", "superseded")] {
+        sign_settlement(&shell, name);
+        let id = interrupt_command(&shell, &format!("settle submit {name}"));
+        if expected == "superseded" {
+            shell.run_text("wallet skip-nonce --key alice --state-dir other");
+        }
+        assert_eq!(shell.run_json("resolve --key carol"), json!([]));
+        shell.assert_failure("resolve --key bob --cancel", "only wallet 1 can cancel");
+        let report = shell.run_json("resolve --key bob")[0].take();
+        assert_eq!([&report["id"], &report["status"]], [&*id, expected]);
+        assert_eq!(shell.run_json("resolve --key bob"), json!([]));
+        assert_eq!(shell.read_balance("bob", "EUR"), "999990.00");
+    }
+}
+
+#[test]
+fn an_order_or_an_extension_with_other_terms_is_no_repetition() {
+    let order = "order place --key alice --side buy --quantity 1 --price 1";
+    let extension = "hold extend --key alice --to bob --id 1";
+    for (command, first, second, expected) in [
+        (order, "--id 7", "--id 8", "superseded"),
+        (order, "--id 7", "--id 7", "applied"),
+        (order, "", "", "applied"),
+        (extension, "--expires-in 96h", "--expires-in 2h", "superseded"),
+        (extension, "--expires-in 96h", "--expires-in 96h", "applied"),
+    ] {
+        let shell = Shell::start(1);
+        shell.run_text("order deposit --key alice --amount 10 --asset USD");
+        shell.run_text("hold place --key alice --to bob --amount 1 --expires-in 1h");
+        interrupt_expired(&shell, format!("{command} {first}").trim());
+        shell.run_text(format!("{command} --state-dir other {second}").trim());
+        assert_eq!(shell.run_json("resolve --key alice")[0]["status"], expected, "{first} and {second}");
+    }
+}
+
+#[test]
+fn interrupted_settlement_blocks_writing_and_signing_its_repetition() {
+    let shell = Shell::start(1);
+    sign_settlement(&shell, "first.json");
+    let id = interrupt_command(&shell, "settle submit first.json");
+    shell.run_text("settle submit first.json --state-dir other");
+    let create = "settle create second.json --leg alice,bob,11,USD --leg bob,alice,10,EUR --expires-in 1h";
+    shell.assert_failure(create, &format!("`mesa resolve {id}`"));
+    shell.run_text(&format!("{create} --state-dir other"));
+    for wallet in ["alice", "bob"] {
+        shell.assert_failure(&format!("settle sign second.json --key {wallet} --yes"), "could pay twice");
+    }
+    shell.run_text("settle sign second.json --key alice --yes --state-dir unused");
+    assert!(!shell.directory.path().join("unused").exists());
+    assert_eq!(shell.run_json("resolve --key alice")[0]["status"], "applied");
+    shell.run_text("settle sign second.json --key bob --yes");
+}
+
+#[test]
+fn cancelled_transfer_is_not_resolved_after_a_draft_of_its_repetition() {
+    let shell = Shell::start(1);
+    interrupt_command(&shell, TRANSFER);
+    shell.run_text("transfer --key alice --to carol --amount 1");
+    shell.run_text(&format!("{TRANSFER} --draft second.json"));
+    shell.run_text("draft submit second.json --state-dir other");
+    assert_eq!(shell.run_json("resolve --key alice"), json!([]));
+}

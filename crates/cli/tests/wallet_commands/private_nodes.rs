@@ -1,12 +1,15 @@
 //! The commands, an audit and a gateway on a network whose nodes are all private.
 
+use std::time::Duration;
+
 use mesa_client::api::ReadOptions;
 use mesa_client::{Client, ClientOptions};
 use mesa_testnet::TestNetwork;
 use mesa_types::AccountId;
 use serde_json::{Value, json};
 
-use crate::proxy::Proxy;
+use crate::interruptions::{interrupt_command, sign_settlement};
+use crate::proxy::{Alteration, Faults, Proxy};
 use crate::shell::Shell;
 
 fn start_private_network(validator_count: usize) -> Shell {
@@ -204,4 +207,49 @@ fn payee_submits_the_draft_of_a_batch() {
         "index 1 with insufficient_funds",
     );
     assert_eq!(shell.read_balance("bob", "EUR"), "1000020.00");
+}
+
+#[test]
+fn a_cosigner_learns_that_a_settlement_is_void_and_submits_its_replacement() {
+    let shell = start_private_network(4);
+    let void_settlement = |name| {
+        sign_settlement(&shell, name);
+        shell.run_text("transfer --key alice --to carol --amount 1 --state-dir other");
+    };
+    void_settlement("first.json");
+    shell.assert_failure(
+        "settle submit first.json --access-key bob",
+        "error: transaction had no effect: superseded",
+    );
+
+    void_settlement("second.json");
+    interrupt_command(&shell, "settle submit second.json --access-key bob --trust-node");
+    assert_eq!(shell.run_json("resolve --key bob")[0]["status"], "superseded");
+
+    sign_settlement(&shell, "third.json");
+    shell.run_text("settle submit third.json --access-key bob");
+    assert_eq!(shell.read_balance("bob", "EUR"), "999990.00");
+}
+
+#[test]
+fn distant_validators_confirm_a_balance_whose_held_amount_changes_in_every_block() {
+    let mut network = TestNetwork::new_local(4);
+    network.parameters.slot_duration_ms = Some(50);
+    network.tuning.rpc.access = mesa_node::Access::Private;
+    let shell = Shell::start_network(network);
+    let proxies =
+        Vec::from_iter(shell.cluster.list_rpc_addresses().iter().map(|address| Proxy::start(address, None)));
+    let change_held: Alteration = |response| {
+        if let Some(result) = response.get_mut("result") {
+            result["value"]["held"] = json!(result["context"]["height"].to_string());
+        }
+    };
+    let faults = Faults {
+        response_alteration: Some(("getBalance", change_held)),
+        delay: Duration::from_millis(100),
+        ..Faults::default()
+    };
+    proxies.iter().for_each(|proxy| proxy.set_faults(faults));
+    let addresses = Vec::from_iter(proxies.iter().map(|proxy| &*proxy.address)).join(",");
+    assert!(shell.run_text(&format!("statement alice --asset USD --rpc {addresses}")).contains("1000000.00"));
 }

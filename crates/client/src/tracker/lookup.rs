@@ -26,17 +26,19 @@ fn is_part_of_batch(shown: &Receipt, whole: &Receipt) -> bool {
         && shown.events.iter().any(|event| matches!(event, EventInfo::Debit(debit) if debit.is_hidden))
 }
 
+pub(crate) fn build_key(transaction: &SignedTransaction) -> TransactionKey {
+    let Envelope { wallet, nonce, expiry_slot, .. } = transaction.envelope;
+    TransactionKey { id: transaction.id, wallet, nonce, expiry_slot }
+}
+
 impl Client {
     /// Returns the finalized outcome of each of `transactions`, or `None` if it can still apply.
     pub(super) async fn look_up_outcomes(
         &self,
         transactions: &[&SignedTransaction],
     ) -> Result<Response<Vec<Option<Outcome>>>, ClientError> {
-        let build_key = |transaction: &&SignedTransaction| {
-            let Envelope { wallet, nonce, expiry_slot, .. } = transaction.envelope;
-            TransactionKey { id: transaction.id, wallet, nonce, expiry_slot }
-        };
-        let method = &GetTransactionStatuses { transactions: transactions.iter().map(build_key).collect() };
+        let method =
+            &GetTransactionStatuses { transactions: transactions.iter().copied().map(build_key).collect() };
         self.retry_call(|connection| async move {
             let response = connection.read(method, ReadOptions::FINALIZED).await?;
             check_response(&self.get_genesis().chain_id, method, Some(ReadOptions::FINALIZED), &response)?;
@@ -142,7 +144,12 @@ impl Client {
         );
         let (method, options) =
             (GetTransactionByNonce { wallet, nonce }, ReadOptions::CONFIRMED.with_min_slot(context.slot));
-        let response = connection.read(&method, options).await?;
+        let response = match connection.read(&method, options).await {
+            Err(error) if self.is_withheld(&error) => {
+                return Box::pin(self.confirm_unexecuted(transaction)).await;
+            }
+            response => response?,
+        };
         check_response(&self.get_genesis().chain_id, &method, Some(options), &response)?;
         let other_id = response.value.as_ref().map(|record| record.receipt.id);
         require!(

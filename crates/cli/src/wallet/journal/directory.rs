@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use mesa_client::SignedTransaction;
-use mesa_types::{ChainId, Hash, Slot, TransactionId, WalletId};
+use mesa_types::{ChainId, Hash, Slot, Transaction, TransactionId, WalletId};
 
 use super::{
     Attempt, ENDED_EXTENSION, Entry, Journal, JournalState, PENDING_EXTENSION, Record, UNPROVEN_EXTENSION,
@@ -56,6 +56,11 @@ impl StateDirectory {
         let state = Self { path: root.join(chain_id.to_string()), chain_id, predecessors };
         state.migrate_transaction_records()?;
         Ok(state)
+    }
+
+    /// Whether a command has written to this directory or to that of an earlier chain.
+    pub(super) fn is_used(&self) -> bool {
+        !matches!(self.path.try_exists(), Ok(false)) || self.predecessors.iter().any(Self::is_used)
     }
 
     /// Lists the chains that have a directory in `root`.
@@ -169,6 +174,19 @@ impl StateDirectory {
         Ok((lock, journals))
     }
 
+    /// Opens the journals of the interrupted commands whose transaction has another sender and the signature of `wallet`.
+    pub fn open_cosigned(&self, wallet: WalletId) -> anyhow::Result<Vec<Journal>> {
+        let mut journals = Vec::new();
+        for (path, journal_state) in self.read_journals("", PENDING_EXTENSION)? {
+            let Some(Attempt { transaction, .. }) = journal_state.get_command_attempt() else { continue };
+            if Transaction::decode(&transaction.bytes)?.body.cosigners.contains(&wallet) {
+                let file = lock_if_idle(&path)?.with_context(|| journal_state.describe_running_command())?;
+                journals.push(Journal::load(path, file, self.chain_id)?);
+            }
+        }
+        Ok(journals)
+    }
+
     /// Reads the matching journals with their paths, without taking a lock.
     pub(super) fn read_journals(
         &self,
@@ -213,8 +231,7 @@ impl StateDirectory {
                 journal_state.attempts.is_empty()
                     || repeated_id.is_some_and(|id| !journal_state.repeated_ids.contains(&id))
                     || interrupted.iter().any(|journal| journal.path == path),
-                "{} is still running; do not pay again, and wait for it, or end it and repeat this command",
-                journal_state.describe_command()
+                journal_state.describe_running_command()
             );
         }
         Ok(())

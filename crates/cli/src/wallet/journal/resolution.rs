@@ -13,6 +13,9 @@ use crate::wallet::execution_report::{check_against_proof, get_receipt_status};
 use crate::wallet::format::format_name;
 use crate::wallet::terms::extract_transfer;
 
+/// A generated order id is the Unix time in microseconds.
+const MIN_GENERATED_ORDER_ID: u64 = 10u64.pow(15);
+
 /// What to do with a transaction that can still apply.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Action {
@@ -72,6 +75,26 @@ pub(super) fn clear_generated_fields(mut instruction: Instruction) -> Instructio
     instruction
 }
 
+/// Whether a second run of the command that built `earlier` can have built `later`. Cleared fields may refuse a distinct
+/// command, but must not let it pass for the earlier one.
+fn is_repetition(earlier: &Instruction, later: &Instruction) -> bool {
+    use Instruction::{ExtendHold, PlaceExpiringOrder, PlaceOrder};
+    let is_distinct = match (earlier, later) {
+        (ExtendHold { added_amount: 0, expiry_slot, .. }, ExtendHold { expiry_slot: later_slot, .. }) => {
+            later_slot < expiry_slot
+        }
+        (
+            PlaceOrder { quote, .. } | PlaceExpiringOrder { quote, .. },
+            PlaceOrder { quote: later_quote, .. } | PlaceExpiringOrder { quote: later_quote, .. },
+        ) => {
+            let ids = [quote.client_order_id, later_quote.client_order_id];
+            ids[0] != ids[1] && ids.iter().all(|id| *id < MIN_GENERATED_ORDER_ID)
+        }
+        _ => false,
+    };
+    !is_distinct && clear_generated_fields(earlier.clone()) == clear_generated_fields(later.clone())
+}
+
 /// Returns the reference of a capture, unless it is empty.
 fn get_capture_reference(instruction: &Instruction) -> Option<&[u8]> {
     match instruction {
@@ -111,9 +134,8 @@ async fn has_distinct_reference(
     }
 }
 
-/// Returns the instruction of `transaction` without its generated fields.
-fn decode_terms(transaction: &SignedTransaction) -> anyhow::Result<Instruction> {
-    Ok(clear_generated_fields(Transaction::decode(&transaction.bytes)?.body.instruction))
+fn decode_instruction(transaction: &SignedTransaction) -> anyhow::Result<Instruction> {
+    Ok(Transaction::decode(&transaction.bytes)?.body.instruction)
 }
 
 impl JournalState {
@@ -161,21 +183,19 @@ impl JournalState {
         let Ok(Transaction { body, .. }) = Transaction::decode(&record.transaction.0) else {
             return Ok(None);
         };
-        let own_instruction = Transaction::decode(&transaction.bytes)?.body.instruction;
-        let [instruction, terms] =
-            [body.instruction.clone(), own_instruction.clone()].map(clear_generated_fields);
-        if instruction == terms && has_distinct_reference(client, &own_instruction, &body.instruction).await?
-        {
-            return Ok(None);
+        let (own_instruction, instruction) = (decode_instruction(transaction)?, body.instruction);
+        if is_repetition(&own_instruction, &instruction) {
+            let is_distinct = has_distinct_reference(client, &own_instruction, &instruction).await?;
+            return Ok((!is_distinct).then(|| get_receipt_status(superseding)));
         }
         for index in 0..instruction.get_payments().len() {
-            if extract_transfer(&instruction, index).as_ref() == Some(&terms)
+            if extract_transfer(&instruction, index).as_ref() == Some(&own_instruction)
                 && superseding.get_payment_code(index)? == Code::Applied
             {
                 return Ok(Some("applied"));
             }
         }
-        Ok((instruction == terms).then(|| get_receipt_status(superseding)))
+        Ok(None)
     }
 
     /// Tells the user what an interrupted command has left undone besides its transactions.
@@ -195,6 +215,13 @@ impl JournalState {
         matches!(instruction, Instruction::FreezeAccount { .. } | Instruction::FreezeSeat { .. }).then(|| {
             "A freeze or an unfreeze was interrupted; run it again, so that it covers every deposit".into()
         })
+    }
+
+    pub(super) fn describe_running_command(&self) -> String {
+        let command = self.describe_command();
+        format!(
+            "{command} is still running; do not pay again, and wait for it, or end it and repeat this command"
+        )
     }
 
     /// Names the journal's command. It must have a payout id or a transaction.
@@ -334,7 +361,7 @@ impl StateDirectory {
         for (_, Attempt { transaction: earlier, .. }) in self.list_pending_commands(wallet) {
             if earlier.envelope.nonce == nonce
                 && earlier.id != transaction.id
-                && decode_terms(&earlier).ok() == decode_terms(transaction).ok()
+                && is_repetition(&decode_instruction(&earlier)?, &decode_instruction(transaction)?)
                 && earlier.envelope.expiry_slot
                     <= client.read(&GetSlot {}, ReadOptions::CONFIRMED).await?.value
             {
@@ -357,15 +384,17 @@ impl StateDirectory {
         for (path, earlier) in self.list_pending_commands(wallet) {
             let (id, Envelope { nonce, expiry_slot, .. }) =
                 (earlier.transaction.id, earlier.transaction.envelope);
-            let attempts =
-                decode_terms(&earlier.transaction).and_then(|terms| repetition.list_equal_attempts(&terms));
+            let attempts = decode_instruction(&earlier.transaction).and_then(|instruction| {
+                repetition.list_instructions(|_, later| is_repetition(&instruction, later))
+            });
+            let attempts = attempts.unwrap_or_default().into_iter().map(|(attempt, _)| attempt);
             let is_later = |later: &&Attempt| {
                 // An earlier draft that is submitted again is no repetition.
                 later.may_have_applied()
                     && later.transaction.id != id
                     && later.transaction.envelope.nonce >= nonce
             };
-            let Some(later) = attempts.unwrap_or_default().into_iter().rfind(is_later) else { continue };
+            let Some(later) = attempts.rev().find(is_later) else { continue };
             let slot = match later.ending {
                 Some(FinalOutcome::Applied { slot }) if later.earlier_chain_id.is_none() => Some(slot),
                 _ => execution_slot,
@@ -384,6 +413,25 @@ impl StateDirectory {
                 mesa_files::remove_durably(&path).ok();
             }
         }
+    }
+
+    /// Removes the journal of each command that is proven not to have applied and that `body` repeats. If `body` becomes a
+    /// draft, another machine may submit it, and resolving that journal would then permit one more payment.
+    pub(super) fn remove_cancelled(
+        &self,
+        body: &TransactionBody,
+        own_id: Option<TransactionId>,
+    ) -> anyhow::Result<()> {
+        for (path, earlier) in self.list_pending_commands(body.envelope.wallet) {
+            if !earlier.may_have_applied()
+                && earlier.transaction.envelope.nonce <= body.envelope.nonce
+                && Some(earlier.transaction.id) != own_id
+                && is_repetition(&decode_instruction(&earlier.transaction)?, &body.instruction)
+            {
+                mesa_files::remove_durably(&path).ok();
+            }
+        }
+        Ok(())
     }
 
     /// Refuses `body` if a command that is running, or is just ending, has its instruction with another nonce. With one

@@ -4,7 +4,7 @@
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use mesa_api::ReadOptions;
+use mesa_api::{ErrorCode, ReadOptions};
 use mesa_client::{Client, SignedTransaction};
 use mesa_types::{Code, Envelope, Transaction, TransactionBody, TransactionId, WalletId};
 
@@ -35,6 +35,10 @@ impl StateDirectory {
         body: &TransactionBody,
         own_id: Option<TransactionId>,
     ) -> anyhow::Result<()> {
+        // A machine that only signs drafts needs no writable directory.
+        if !self.is_used() {
+            return Ok(());
+        }
         let Envelope { wallet, nonce, .. } = body.envelope;
         let instruction = clear_generated_fields(body.instruction.clone());
         for (path, earlier) in self.list_transactions(&format!("{wallet}."), UNPROVEN_EXTENSION)? {
@@ -55,7 +59,8 @@ impl StateDirectory {
         }
         // A concurrent command may have reopened a journal before the listing above.
         self.check_repetition(client, wallet, &body.instruction, own_id, Some(nonce)).await?;
-        self.check_running(body)
+        self.check_running(body)?;
+        self.remove_cancelled(body, own_id)
     }
 
     /// Fails unless a proof shows that `transaction` failed or that another transaction consumed its nonce.
@@ -66,6 +71,10 @@ impl StateDirectory {
     ) -> anyhow::Result<()> {
         let (id, Envelope { wallet, nonce, .. }) = (transaction.id, transaction.envelope);
         let proven = client.get_verified_nonce_receipt(wallet, nonce, ReadOptions::CONFIRMED).await;
+        if proven.as_ref().is_err_and(|error| error.get_code() == Some(ErrorCode::Forbidden)) {
+            let result = client.confirm_unexecuted(transaction).await;
+            return result.with_context(|| format!("no validator confirms how transaction {id} ended"));
+        }
         let proven = proven.with_context(|| format!("no validator proves how transaction {id} ended"))?;
         ensure!(
             proven.value.id != id || proven.value.code != Code::Applied,

@@ -1,0 +1,10 @@
+# `mesa resolve` missed a repetition, or took another command for one
+
+**Found by** a model tester of the clients.
+
+| Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A killed transfer was cancelled by the next command, and repeated as a draft that a bank submitted. `resolve` then said `superseded`, which permits paying again | Only a submission removed the journal that it repeats | The check before any signature removes it | `cancelled_transfer_is_not_resolved_after_a_draft_of_its_repetition` |
+| `resolve` said `applied` for an order whose nonce an order with another `--id` had taken, and for a hold's extension whose nonce a shorter one had taken | One comparison served two purposes. Ignoring a field is safe for refusing a command, but not for reporting it as applied | Two chosen order ids must be equal, and a pure extension must not end earlier | `an_order_or_an_extension_with_other_terms_is_no_repetition` |
+
+A new hold, or an extension with `--add`, still counts as repeated whatever its expiry. A repetition through a lagging node can have a slightly lower expiry slot, and `superseded` would then reserve the funds twice.
