@@ -7,3 +7,5 @@
 - **Rejected.** Reading the version every 10 s believes the same node again, and makes the intake depend on a node.
 - **Cost.** For those 10 s, the worker refuses new instructions that need version 5.
 - **Test.** `test_overstated_rules_version_does_not_stop_a_worker`, for both languages.
+
+**Later.** The version is now [proven](understated-rules-version.md), which replaced this fix.

@@ -7,9 +7,12 @@ from pathlib import Path
 
 import pytest
 from conftest import PROGRAM, Cluster, run_cluster
+from test_altered_replies import read_validator_key
 from test_cluster import ALICE_USD, BOB_USD, require_applied
+from test_known_issues import run_command
+from test_successors import run_proxy
 
-from mesa_client import Client, SigningKey, Wallet, instructions, models
+from mesa_client import Client, ClientOptions, SigningKey, Wallet, instructions, models
 from mesa_client.instructions import Quote
 from mesa_client.transactions import TransactionBody
 
@@ -105,3 +108,35 @@ async def test_a_trade_key_is_revoked_before_and_after_version_5(
     await activate_version(5, cluster, alice)
     assert require_applied(await bob.revoke_trade_key()).nonce == models.FIRST_TRADE_NONCE
     require_applied(await alice.execute_instruction(grant))
+
+
+@pytest.mark.parametrize("access", ["public", "private"])
+async def test_reported_rules_version_changes_no_instruction(tmp_path: Path, access: str) -> None:
+    settings = ["slot_duration_ms=4", "rules_version=4"]
+    with run_cluster(tmp_path / "mesa-data", 1, *settings, tuning=[f"rpc.access={access}"]) as cluster:
+        async with (
+            run_proxy(cluster.addresses[0]) as proxy,
+            await Client.connect(proxy.address, ClientOptions(trusts_node=True)) as client,
+        ):
+
+            async def run_through_proxy(command: str) -> str:
+                command += f" --trust-node --rpc {proxy.address}"
+                return (await asyncio.to_thread(run_command, cluster, command)).stdout
+
+            # The commands have no participant's key, so a private node withholds their proofs.
+            client.add_access_key(read_validator_key(cluster))
+            alice = await Wallet.open(client, cluster.read_key("alice"))
+            await open_trader(client, alice)
+            proxy.alterations["getStatus"] = lambda status: status.update(rulesVersion=5)
+            assert (await alice.prepare_revocation())[0] is alice
+            (tmp_path / "rows.csv").write_text("wallet,amount,reference\n2,1,a\n2,20,b\n2,300,c\n")
+            await run_through_proxy("payout rows.csv --key carol --asset EUR")
+
+            await activate_version(5, cluster, alice)
+            proxy.alterations["getStatus"] = lambda status: status.update(rulesVersion=2)
+            assert (await alice.prepare_revocation())[0] is not alice
+            await run_through_proxy(
+                "hold place --key bob --to carol --amount 9 --asset EUR --reference INV-7 --expires-in 1h"
+            )
+            await run_through_proxy("hold capture --key carol --from bob --id 0 --amount 1 --keep-remainder")
+            assert "INV-7" in await run_through_proxy("statement carol --asset EUR")

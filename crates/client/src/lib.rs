@@ -41,6 +41,7 @@ mod refusal;
 mod response_signers;
 mod result_proof;
 pub mod routing;
+mod rules_version;
 mod searches;
 mod signer;
 mod slot_bound;

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mesa_client::Wallet;
-use mesa_client::api::ErrorCode;
 use mesa_types::Instruction;
 use mesa_types::batch::BATCH_RULES_VERSION;
 use parking_lot::Mutex;
@@ -34,18 +33,13 @@ const MAX_NOOP_EXPONENT: u32 = 6;
 /// Competes for the lease, and dispatches while it has it. It runs until the queue is dropped.
 pub(crate) async fn run_dispatcher(worker: Arc<Worker>) {
     let progress = Mutex::new(Progress::new(worker.options.lease_timeout));
-    let mut doubts_version = false;
     loop {
         if let Err(error) = acquire_lease(&worker, &progress).await {
             tracing::warn!(%error, "the payment queue cannot acquire its lease");
         } else {
-            let Err(error) = tokio::try_join!(
-                renew_lease(&worker, &progress),
-                dispatch_payments(&worker, &progress, doubts_version)
-            );
+            let Err(error) =
+                tokio::try_join!(renew_lease(&worker, &progress), dispatch_payments(&worker, &progress));
             tracing::warn!(%error, "the payment queue's dispatcher releases its lease");
-            doubts_version =
-                matches!(&error, QueueError::Client(error) if error.get_code() == Some(ErrorCode::Malformed));
             // After a failure, the lease times out instead.
             worker.store.release_lease(&worker.get_lease_token(), &error.to_string()).await.ok();
         }
@@ -88,11 +82,7 @@ async fn renew_lease(worker: &Worker, progress: &Mutex<Progress>) -> Result<Infa
 }
 
 /// Resolves what earlier dispatchers have left, and then dispatches until an error.
-async fn dispatch_payments(
-    worker: &Worker,
-    progress: &Mutex<Progress>,
-    doubts_version: bool,
-) -> Result<Infallible, QueueError> {
+async fn dispatch_payments(worker: &Worker, progress: &Mutex<Progress>) -> Result<Infallible, QueueError> {
     // An earlier lease may have ended with nonces that were assigned and never stored.
     let mut wallet = worker.wallet.copy_with_chain_nonce().await?;
     let signing_nonce = wallet.get_first_unconsumed_nonce();
@@ -101,9 +91,6 @@ async fn dispatch_payments(
     let marker = Box::pin(check_store(worker, &wallet, signing_nonce, progress)).await?;
     wallet.set_marker(marker);
     progress.lock().finish_step();
-    if doubts_version {
-        worker.doubt_rules_version().await;
-    }
     let dispatcher =
         Dispatcher { worker, wallet: wallet.into(), marker, progress, contention: Mutex::default() };
     let (sender, receiver) = mpsc::channel(MAX_OPEN_ROUNDS);

@@ -20,7 +20,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use mesa_client::api::methods::GetStatus;
 use mesa_client::{ClientError, Wallet};
 use mesa_types::batch::BATCH_RULES_VERSION;
 use mesa_types::{ChainId, Code, Instruction, Slot, TransactionId};
@@ -126,15 +125,12 @@ impl Worker {
     async fn read_rules_version(&self) -> Result<u8, ClientError> {
         let mut reading = self.rules_version.lock().await;
         if reading.0 < BATCH_RULES_VERSION && reading.1.elapsed() >= RULES_VERSION_LIFETIME {
-            *reading =
-                (self.wallet.get_client().call(&GetStatus {}).await?.value.rules_version, Instant::now());
+            *reading = (
+                self.wallet.get_client().get_verified_rules_version(BATCH_RULES_VERSION).await?,
+                Instant::now(),
+            );
         }
         Ok(reading.0)
-    }
-
-    /// Suspends batches until the next reading, because the node that reported the version may have overstated it.
-    async fn doubt_rules_version(&self) {
-        *self.rules_version.lock().await = (BATCH_RULES_VERSION - 1, Instant::now());
     }
 }
 
@@ -192,7 +188,7 @@ impl PaymentQueue {
         check_input((100..=3_600_000).contains(&lease_timeout.as_millis()), || {
             format!("lease_timeout is {lease_timeout:?}, expected 100 ms to 1 h")
         })?;
-        let rules_version = client.call(&GetStatus {}).await?.value.rules_version;
+        let rules_version = client.get_verified_rules_version(BATCH_RULES_VERSION).await?;
         check_input(rules_version >= MIN_RULES_VERSION, || {
             format!("the chain has rules version {rules_version}, expected at least {MIN_RULES_VERSION}")
         })?;

@@ -654,6 +654,18 @@ class Client:
         """Reads the number of wallets, and checks its proof."""
         return await self._read_state(0, options, lambda proof: get_state_wallet_count(proof.state))
 
+    async def get_verified_rules_version(self, min_version: int) -> int:
+        """Returns a rules version that the chain is proven to have reached.
+
+        No proof shows that a block is recent, so the result is below `min_version` only if no listed node
+        proves that version.
+        """
+        if (initial_version := self.genesis.genesis.rules_version or 0) >= min_version:
+            return initial_version
+        params = _add_options({"account": 0}, {"commitment": "confirmed"})
+        attempt = self._build_attempt(params, self.verifier.read_rules_version)
+        return await self.endpoints.retry_until_complete(attempt, lambda version: version >= min_version)
+
     async def get_verified_nonce(
         self, wallet: int, account: int, is_trade: bool = False, **options: Unpack[ReadOptions]
     ) -> Response[int]:

@@ -24,6 +24,7 @@ from .models import (
     ReceiptProof,
     Response,
     StateProof,
+    Status,
     Superseded,
     TransactionRecord,
     TransactionStatus,
@@ -176,6 +177,13 @@ class Verifier:
         # Every chain has an account, and each account proof holds the global record.
         params = {"account": 0, "commitment": "confirmed", "minContextSlot": min_slot}
         return await self.read_state(connection, params, lambda proof: get_state_min_fee(proof.state))
+
+    async def read_rules_version(self, connection: Connection, params: Mapping[str, Any]) -> int:
+        """Returns the rules version of the proven block for the `params` of `getAccountProof`."""
+        if proof := await self._fetch_proof(connection, "getAccountProof", params, Response[AccountProof]):
+            await self._verify_account(connection, params, proof)
+            return proof.block.header[0]
+        return (await connection.call_method("getStatus", {}, Response[Status])).value.rules_version
 
     async def read_receipt(self, connection: Connection, params: Mapping[str, Any]) -> Response[Receipt]:
         """Returns the proven receipt for the `params` of `getReceiptProof`."""

@@ -188,7 +188,7 @@ class Wallet:
         info = await self.client._read_signing_wallet(self.id)
         if info.trade_key and info.is_trade_key_granted:
             return self, revoke_trade_key(info.trade_key)
-        if info.trade_key and (await self.client.get_status()).rules_version >= 5:
+        if info.trade_key and await self.client.get_verified_rules_version(5) >= 5:
             return self._copy_for_sequence(True, info), revoke_trade_key(info.trade_key)
         return self, _CLEAR_TRADE_KEY
 

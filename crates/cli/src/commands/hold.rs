@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use mesa_api::methods::{GetStatus, GetWallet};
+use mesa_api::methods::GetWallet;
 use mesa_api::{AssetInfo, ErrorCode, EventInfo, HoldInfo, ReadOptions};
 use mesa_client::{Client, ClientError};
 use mesa_types::limits::MAX_HOLD_LIFETIME_SLOTS;
@@ -185,14 +185,17 @@ async fn build_capture(
     amount: u64,
     keeps_remainder: bool,
 ) -> anyhow::Result<Instruction> {
-    let rules_version = client.call(&GetStatus {}).await?.value.rules_version;
     let result = match keeps_remainder {
         true => client.build_partial_capture(hold, amount).await,
         false => client.build_capture(hold, amount).await,
     };
     match result {
-        Ok(instruction) if instruction.get_min_rules_version() <= rules_version => return Ok(instruction),
-        Ok(_) => {}
+        Ok(instruction) => {
+            let min_version = instruction.get_min_rules_version();
+            if client.get_verified_rules_version(min_version).await? >= min_version {
+                return Ok(instruction);
+            }
+        }
         Err(error)
             if error.get_code() == Some(ErrorCode::HistoryUnavailable)
                 || matches!(error, ClientError::InvalidProof(_)) =>

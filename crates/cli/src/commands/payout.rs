@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use mesa_api::methods::{GetSlot, GetStatus, GetWallet};
+use mesa_api::methods::{GetSlot, GetWallet};
 use mesa_api::{Commitment, ReadOptions};
 use mesa_types::batch::BATCH_RULES_VERSION;
 use mesa_types::{Leg, Slot};
@@ -186,7 +186,7 @@ impl<'a> Payout<'a> {
             (line, RowKey { payment, occurrence, payment_id })
         };
         let rows: Vec<_> = rows.into_iter().map(identify_row).collect();
-        let rules_version = sender.get_client().call(&GetStatus {}).await?.value.rules_version;
+        let rules_version = sender.get_client().get_verified_rules_version(BATCH_RULES_VERSION).await?;
         let uses_batches =
             rules_version >= BATCH_RULES_VERSION && are_payers_upgraded && !arguments.single_transfers;
         Ok(Self {

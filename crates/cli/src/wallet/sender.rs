@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use mesa_api::methods::{GetSlot, GetStatus};
+use mesa_api::methods::GetSlot;
 use mesa_api::{AssetInfo, Commitment, ReadOptions};
 use mesa_client::{Client, SignedTransaction, Wallet};
 use mesa_types::{AccountId, Instruction, PublicKey, Transaction, WalletId};
@@ -105,10 +105,10 @@ impl Sender {
         self.wallet.get_client()
     }
 
-    /// Whether the rules version that a validator reports has `instruction`.
+    /// Whether the proven rules version has `instruction`.
     pub async fn is_supported(&self, instruction: &Instruction) -> anyhow::Result<bool> {
-        Ok(instruction.get_min_rules_version()
-            <= self.get_client().call(&GetStatus {}).await?.value.rules_version)
+        let min_version = instruction.get_min_rules_version();
+        Ok(self.get_client().get_verified_rules_version(min_version).await? >= min_version)
     }
 
     /// Returns the wallet that `name` selects, or the sender's if there is none.

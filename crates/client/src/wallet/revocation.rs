@@ -1,6 +1,5 @@
 //! Revokes a trade key in the nonce sequence that the key cannot use.
 
-use mesa_api::methods::GetStatus;
 use mesa_api::{Commitment, ReadOptions};
 use mesa_types::sequence::TRADE_NONCE_RULES_VERSION;
 use mesa_types::{Instruction, PublicKey};
@@ -31,7 +30,8 @@ impl Wallet {
     pub async fn prepare_revocation(&self) -> Result<Revocation, ClientError> {
         let info = self.client.read_signing_wallet(self.id, None).await?;
         let has_trade_nonces = info.is_trade_key_granted
-            || self.client.call(&GetStatus {}).await?.value.rules_version >= TRADE_NONCE_RULES_VERSION;
+            || self.client.get_verified_rules_version(TRADE_NONCE_RULES_VERSION).await?
+                >= TRADE_NONCE_RULES_VERSION;
         Ok(match info.trade_key.filter(|_| has_trade_nonces) {
             Some(key) => Revocation {
                 instruction: Instruction::RevokeTradeKey { key },

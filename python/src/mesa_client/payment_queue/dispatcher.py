@@ -5,7 +5,6 @@ import contextlib
 import logging
 import time
 
-from ..errors import RpcError
 from ..instructions import noop
 from ..wallet import Wallet
 from .checkpoint import check_round, check_store, follow_other_payers
@@ -39,14 +38,16 @@ class Dispatcher:
         self.is_closed = False
         """A task group discards a cancellation that coincides with an error, so closing also sets this."""
         self._progress, self._has_unbound_payment = Progress(lease_timeout), False
-        self._doubts_version = False
         self._retry_count = 0
         """The rounds that have repeated a payment since one last executed."""
 
     async def read_rules_version(self) -> int:
         async with self._rules_lock:
             if self._rules_version < BATCH_RULES_VERSION and time.monotonic() >= self._rules_deadline:
-                self._rules_version = (await self._wallet.client.get_status()).rules_version
+                client = self._wallet.client
+                self._rules_version = await client.get_verified_rules_version(
+                    BATCH_RULES_VERSION
+                )
                 self._rules_deadline = time.monotonic() + _RULES_VERSION_LIFETIME_SECONDS
         return self._rules_version
 
@@ -61,7 +62,6 @@ class Dispatcher:
             except Exception as error:  # A signer can raise any exception.
                 cause = error.exceptions[0] if isinstance(error, ExceptionGroup) else error
                 _logger.warning("the payment queue's dispatcher failed, and will retry: %s", cause)
-                self._doubts_version = isinstance(cause, RpcError) and cause.name == "malformed"
                 # After a failure, the lease times out instead.
                 with contextlib.suppress(StoreError):
                     await self._store.release_lease(str(cause))
@@ -112,10 +112,6 @@ class Dispatcher:
         await check_store(wallet, store, info.nonce, self._progress)
         tasks.create_task(follow_other_payers(wallet, store))
         self._progress.finish_step()
-        if self._doubts_version:
-            # A node may have overstated the version, so batches pause until the next reading.
-            self._rules_version = BATCH_RULES_VERSION - 1
-            self._rules_deadline = time.monotonic() + _RULES_VERSION_LIFETIME_SECONDS
         cosigner_count, round_time = len(wallet._cosigners) + (wallet._sponsor is not None), time.monotonic()
         round_sizes: dict[asyncio.Task[None], int] = {}
         while True:
