@@ -11,5 +11,4 @@ Under load, the commands first avoided the slow faulty validator, and under a th
 
 With a dev build, on 32 shared cores at a load average of about 170, it took 273 s with 32 cases at a time and without those relays. It is a concurrent step of CI, so it does not lengthen `python/check`.
 
-One case depended on timing, and failed a run of CI. A payout refuses a height that the node cannot prove, and tries no other node. A height that is overstated by 1 is provable only if another block has been confirmed meanwhile. The test now accepts that refusal, repeats the payout without the faulty node, and still checks the balances. That is weaker: the payout should use the other nodes by itself, which is an open bug.
-A second reader confirmed the cause, and noted that the test accepts this refusal after every fault, although only that of `getWallet`'s height needs it.
+One case depended on timing, and failed a run of CI. A payout refused a height that the node could not prove, and a height that is overstated by 1 is provable only if another block has been confirmed meanwhile. For a while the test accepted that refusal, and a stop after a contradiction. Both are [fixed](bugs/false-state-stops-payout.md), and it accepts neither.

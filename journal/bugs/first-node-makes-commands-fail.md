@@ -16,6 +16,6 @@
 
 **Cost.** A lookup that rightly fails, and opening a wallet with a trade key from before rules version 5, ask every listed node. A slot within the bound can still delay a read by 2 s, and a client that has signed nothing has no bound.
 
-**Still open.** A node that understates its height makes `--pay-again` miss the matching payment, so the payout asks for it again (`known_issue_understated_height_makes_a_payout_refuse`). A contradiction in a running payout's later searches stops it. Neither pays wrongly, and no fix was tried.
+A payout needed [further fixes](false-state-stops-payout.md).
 
 **Tests.** `commands_use_other_nodes_after_a_wrong_account`, `payout_searches_another_node_after_an_inconsistent_history`, and in Rust and Python `omitted_trade_sequence_comes_from_another_node` and `confirmed_read_waits_for_no_overstated_outcome_slot`.

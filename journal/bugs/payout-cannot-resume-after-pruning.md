@@ -1,11 +1,16 @@
-# The same command cannot continue a payout that outlasted its node's retention
+# The same command could not continue a payout that outlasted its node's retention
 
-**Open. Found by** a model tester of payouts.
+**Found by** a model tester of payouts.
 
 **Symptom.** A gateway kept 7,000 blocks. A payout of 1,100 single transfers with `--since` was killed once its start was pruned. The rerun failed with `history is unavailable`, and advised the same command. Only a later `--since`, after the round's expiry, finished it. No row was paid twice.
 
-**Cause.** The checkpoint and `checked_height` advance only in memory. A rerun searches from `decisions.end_height`, which is the previous run's start, and from `--since`.
+**Cause.** The checkpoint advanced only in memory. A rerun searched from the previous run's start, and from `--since`.
 
-**Proposed fix,** not attempted. Journal the searched height after each round.
+**Fix.** Before each round, a `searched` record journals the height below which no payment matches an unpaid row. A rerun whose first height is pruned starts there, if a digest shows that the rows, `--since` and `--first-nonce` are those of that search.
+An edited file still fails, because no run has searched the pruned blocks for its new rows. So does a payout that stays stopped for longer than the retention.
 
-**Test.** None. The reproduction takes four minutes.
+**Rejected.** Always starting there would be faster, but a rerun with better nodes would no longer find what a trusted node had omitted.
+
+**Cost.** One more sync of the journal per round.
+
+**Test.** `payout_continues_its_search_after_its_start_is_pruned`, in which a proxy reports the blocks as pruned.

@@ -6,7 +6,7 @@
 
 **Fix.** The new blocks are searched before the first round and after every round, failed or not, for its paid rows and all unpaid ones. A match needs no proof, and with several listed nodes others are asked too. This search does not require 1/3 of the stake, because a run with `--pay-again` may list less.
 
-A run first checks the rows that the previous, unfinished run paid, from that run's journaled height to its last payment. A later payment is no evidence, because it may be next month's. A `decisions` record marks the preceding rows as checked, and is repeated after a report, so each is made once.
+[At first](rerun-omits-double-payment.md), a run checked the rows that the previous, unfinished run paid, from that run's journaled height to its last payment. A later payment is no evidence, because it may be next month's. A `decisions` record marks the preceding rows as checked, and is repeated after a report, so each is made once.
 A new record with the checked height was rejected: it needs a new journal version, and would leave the journals of 0.4.0 unchecked. If the height is pruned, the run warns and continues, because failing would block the payout for good.
 
 **Cost.** Each round's postings are read back, from up to three nodes of a small network. The journal's format is unchanged.
@@ -37,5 +37,17 @@ The first case now misses its target of 5 s. At 150 ms per transaction, 100,000 
 
 **Open: beside a busy program.** Its rounds start with `noop`s and are still sent at once. A payment may be sent only after the preceding nonce is confirmed and searched, and a program that submits its next transaction on that same confirmation is always earlier.
 The attempt sent the `noop`s, searched up to the last one, and then sent the payments singly. That stopped the double payment, but in 6 of 6 runs of `copies_on_three_machines_beside_a_busy_payer_pay_each_row_once`, all three payouts gave up after 12 rounds without a paid row. It was undone, because no payout could finish beside a program that pays continuously. `known_issue_payout_repeats_a_transfer_of_a_busy_payer` is expected to fail.
+
+A second attempt removed the `noop`s, so that every payment followed a search of all lower nonces, and a payout gave up after 12 rounds. It was undone, because it fails beside a payment queue with two payments a second. These are three payouts of 1,000 rows each, on one validator, beside a Python queue with random arrivals, with the dev profile on a 32-core host at a load average of about 150:
+
+| The payout's added round trip | Queued payments per second | Without `noop`s | With them |
+| --- | --- | --- | --- |
+| None | 2 or 20 | All paid in 1 s | All paid in 1 s |
+| None | 200 | No row paid | All paid in 1 to 2 s |
+| 50 ms | 2 | No row paid | All paid in 14 to 18 s |
+| 50 ms | 20 | No row paid | All paid in 54 to 173 s |
+
+A safe payment needs a pause of the other program that lasts from the proof of its last transaction to the payment's arrival. Proving only that transaction, instead of searching, would shorten the pause to a few round trips, but a queue that always has a nonce pending never pauses. That was not built.
+A fix needs the ledger to refuse a payment whose preceding nonces were consumed by another sender's transactions, for example by enforcing reservations. That is a new rule.
 
 **No fix exists** for a settlement or a capture that another wallet sends. It takes no nonce of the payer, no instruction depends on the absence of a payment, and it can execute between the last search and the row.

@@ -18,6 +18,8 @@ The tester also had an inner subtotal of two salaries of 1,234.56 paid. That sta
 
 **A first group of one row.** A model tester had every subtotal of 555.10, `Razem` 555.10, 134.90, 245.95, `Razem` 380.85 accepted. A sum needed two terms, so no first group was found, and the exception for prices covered the rest. The tester also refuted that this has no fix: two rows with one text, each with the sum of the rows since the previous one, are evidence that needs no divisor. They now need `--not-total`, unless every group has one row.
 
+**Isolated subtotals of prices, or with a round sum,** were examined again, and stay payments. 134.90, 245.95 and 380.85 could be refused because the sum is no price itself. But refunds of one or two items from a catalog have that shape: a model of this rule refused 10.5% of 2,000 such files with 10 rows and 5 prices, 2.9% with 10 prices, and 7.9% with 30 rows and 10 prices. And 1,234.57, 765.43 and 2,000.00 are also two shares of one rent, and the next tenant's. A true subtotal of unround amounts is rarely round.
+
 **Tests.** `subtotals_after_a_group_of_one_row_are_refused`, `label_word_or_sum_alone_is_a_payment`, `total_row_with_an_unknown_label_and_its_own_address_is_refused`, `few_files_have_an_inner_sum_by_chance`.
 
 ## What has no fix

@@ -1,11 +1,14 @@
-# A payout's rerun does not report the repetition of an earlier run's row
+# A payout's rerun did not report the repetition of an earlier run's row
 
-**Open. Found by** a model tester of payouts.
+**Found by** a model tester of payouts.
 
 **Symptom.** A payout of 50 single transfers was killed at its tenth submission and run again. `mesa transfer` repeated the first row, just before the kill or during the second run. That run exited with 0 and named no line.
 
-**Cause.** `pay_transfers` compares only the rows that its own run pays. `check_earlier_run` compares the previous run's rows once, and drops each payment after the last paid slot, because it may be next month's.
+**Cause.** A run compared only the rows that it had paid itself. It compared the previous run's rows once, and dropped each payment after the last paid slot, because it may be next month's.
 
-**Proposed fix,** not attempted. Start `paid` with the rows of all runs of the unfinished payout, and compare them from the previous run's start. That needs a bound for a payout that is resumed weeks later, and must still report each payment only once.
+**Fix.** Every search compares all rows that the payout has paid since it was last complete. A `compared` record then journals the search's proven height, and the next search starts there, in this run or the next. So the searches cover one interval without a gap.
+A payment between two runs counts for five days after the last paid row, which is also how long a list is recognized without its references. A payment that the nodes show above the proven height can be reported twice, which was preferred to dropping it.
 
-**Test.** `known_issue_rerun_omits_a_repetition_of_a_paid_row`, in which the repetition lies between the runs.
+**Cost.** One more sync of the journal per round. Release 0.4.0 refuses a journal with that record. An unknown field in `decisions` would avoid this, but that record holds every confirmed row, so writing it per round takes quadratic space.
+
+**Tests.** `repetition_between_two_runs_is_reported_once`, `repetition_during_the_third_run_is_reported_once`. None covers the five days.

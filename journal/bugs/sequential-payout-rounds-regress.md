@@ -12,9 +12,9 @@ That fix made rounds smaller and payouts longer, and kept code that assumed the 
 | After two unrelated transfers, every further round was sent at once | A round with `noop`s always counted as contended | One whose transactions all apply ends that mode | `round_without_another_payer_restores_sequential_sending` |
 | One unrelated transfer failed a payout that had outlasted its node's retention | The search after a supersession began at the run's start | It begins at the last uncontended round | `search_after_a_supersession_omits_the_blocks_of_earlier_rounds` |
 | On a slow link, one unrelated transfer in each of two rounds ended the sequential sending, and a row was paid twice. A second tester found this in the deadline's fix | Rows that the deadline left unsent counted as superseded | Only the other rows count | `rows_that_the_expiry_leaves_unsent_do_not_make_a_payer_busy` |
-| A signer that takes 4 s was called once per 16 rows | A round's duration included the signing | Only the sending is timed | None, because the round's size depends on the host's speed |
+| A signer that takes 4 s was called once per 16 rows | A round's duration included the signing | Only the sending is timed | `test_slow_signer_does_not_keep_rounds_small`, which times the first round to allow for a slow host |
 
 **Rejected.** Undoing the sequential sending would restore a double payment. Consuming a round's unsent nonces with `noop`s would release its reservation sooner, at a fee per row.
 
 **Cost.** A round that ends early keeps its reservation until it expires. So the next round waits up to 5 s, and a run that follows a match up to 30 s. The stopped run does not wait for its own reservation.
-A signer is still called once per 4 s of rows. A run that is interrupted after its `--since` was pruned [still needs a later one](payout-cannot-resume-after-pruning.md), and early ends [raise the fees](slow-payout-exceeds-its-fee-estimate.md).
+A signer is still called once per 4 s of rows. Early ends [raise the fees](slow-payout-exceeds-its-fee-estimate.md).

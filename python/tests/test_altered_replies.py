@@ -142,21 +142,10 @@ async def run_capture(case: Case) -> None:
 
 
 async def run_payout(case: Case) -> None:
-    """The first row is paid already.
-
-    A contradiction in a later search may stop the payout. So does an overstated height, unless the chain
-    reaches it before the next proof. The README's known issues list both.
-    """
+    """The first row is paid already."""
     rows = [f"{case.get_address(1)},{terms}\n" for terms in ("1.00,EARLIER", "0.07,NEW")]
     (case.directory / "rows.csv").write_text("wallet,amount,reference\n" + "".join(rows))
-    command = "payout rows.csv --asset EUR --skip-paid"
-    try:
-        await case.run_command(0, command)
-    except AssertionError as error:
-        if "the payout stopped" not in str(error) and "but proves only height" not in str(error):
-            raise
-        del case.addresses[0]
-        await case.run_command(0, command)
+    await case.run_command(0, "payout rows.csv --asset EUR --skip-paid")
 
 
 async def run_python(case: Case) -> None:

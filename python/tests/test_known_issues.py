@@ -1,6 +1,5 @@
 """Open bugs of the commands and of access control."""
 
-import asyncio
 import base64
 import json
 import os
@@ -114,21 +113,3 @@ async def test_known_issue_listed_node_reuses_a_token_on_another_node(tmp_path: 
         assert int(replayed["result"]["value"]["balance"]) == INITIAL_BALANCE
         raise KnownIssueError("validator 1 has shown a balance for a token that was sent to validator 0")
     assert replayed["error"]["data"]["name"] == "unauthorized"
-
-
-@known_issue
-async def test_known_issue_understated_height_makes_a_payout_refuse(cluster: Cluster) -> None:
-    run_command(cluster, "transfer --key alice --to bob --asset EUR --amount 50 --reference INV-1")
-    (cluster.directory.parent / "rows.csv").write_text(f"wallet,amount,reference\n{BOB},50,INV-1\n")
-
-    def understate_height(method: str, message: Any) -> None:
-        if method == "getWallet":
-            message["result"]["context"]["height"] = 0
-
-    async with run_proxy(cluster.addresses[0]) as proxy:
-        proxy.alter_message = understate_height
-        command = f"payout rows.csv --key alice --asset EUR --pay-again=2 --trust-node --rpc {proxy.address}"
-        result = await asyncio.to_thread(run_command, cluster, command, check=False)
-    if "payments during this run match" in result.stderr:
-        raise KnownIssueError("--pay-again does not cover a payment that precedes it")
-    assert not result.returncode, result.stderr

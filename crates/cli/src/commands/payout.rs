@@ -1,5 +1,6 @@
 //! `mesa payout`: pays the rows of a CSV file. Interrupted, copied or run again, it pays each row once.
 
+use std::cell::Cell;
 use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 
@@ -7,16 +8,18 @@ use anyhow::{Context, bail, ensure};
 use mesa_api::methods::{GetSlot, GetWallet};
 use mesa_api::{Commitment, ReadOptions};
 use mesa_types::batch::BATCH_RULES_VERSION;
-use mesa_types::{Leg, Slot};
+use mesa_types::{Hash, Leg, Slot};
 
 use crate::output::OutputFormat;
 use crate::payout::accounts::{Accounts, check_funds};
 use crate::payout::duplicates::{Choices, MatchedRows, Plan, describe_conflicts, select_action};
 use crate::payout::earlier_chains::EarlierChains;
-use crate::payout::earlier_payments::{NodeCache, Search, Transfer, find_first_height};
+use crate::payout::earlier_payments::{
+    EarlierPayment, NodeCache, Search, Transfer, find_first_height, is_pruned,
+};
 use crate::payout::file_arguments::FileArguments;
-use crate::payout::later_payments::{Checkpoint, LaterPayments, check_earlier_run};
-use crate::payout::node_searches::{UnconfirmedSearch, check_node_count};
+use crate::payout::later_payments::{Checkpoint, LaterPayments, check_earlier_runs};
+use crate::payout::node_searches::{UnconfirmedSearch, check_node_count, find_latest_slot, retry_search};
 use crate::payout::own_transactions::NonceBounds;
 use crate::payout::payment_ids::check_identifiers;
 use crate::payout::results::{
@@ -27,12 +30,15 @@ use crate::payout::rounds::{Rounds, build_instruction};
 use crate::payout::sheet::{Payment, Row, report_line_errors};
 use crate::wallet::account_history::parse_time;
 use crate::wallet::journal::{
-    Cutoff, Entry, FinalOutcome, Journal, JournalState, Record, RowKey, StateDirectory,
+    Cutoff, Decisions, Entry, FinalOutcome, Journal, JournalState, Record, RowKey, StateDirectory,
 };
 use crate::wallet::network::NetworkArguments;
 use crate::wallet::run_future;
 use crate::wallet::sender::{KeyArguments, Sender};
 use crate::wallet::text_file::EncodingArguments;
+
+const SEARCH_ERROR: &str = "cannot search the ledger for earlier payments; limit the search with --since, \
+                            or, for rows without a payment_id, pass --pay-again (as --pay-again=LINE,... if an earlier run had that option)";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -82,6 +88,8 @@ struct Payout<'a> {
     rows: Vec<(u64, RowKey)>,
     /// The lines that name their recipient only by an id.
     id_lines: HashSet<u64>,
+    /// See [`Decisions::search_digest`].
+    search_digest: Hash,
     node_cache: NodeCache,
     rules_version: u8,
     uses_batches: bool,
@@ -161,6 +169,17 @@ fn replace_earlier_results(arguments: &Arguments, result_path: &Path) -> anyhow:
     Ok(())
 }
 
+/// The order of `rows` does not affect the result.
+fn compute_search_digest(arguments: &Arguments, rows: &[(u64, RowKey)]) -> serde_json::Result<Hash> {
+    let hash_row = |(_, row): &(u64, RowKey)| Ok(Hash::digest(&[&serde_json::to_vec(row)?]).0);
+    let mut hashes = rows.iter().map(hash_row).collect::<serde_json::Result<Vec<_>>>()?;
+    hashes.sort_unstable();
+    Ok(Hash::digest(&[
+        &serde_json::to_vec(&(arguments.since, arguments.first_nonce))?,
+        hashes.as_flattened(),
+    ]))
+}
+
 impl<'a> Payout<'a> {
     async fn new(arguments: &'a Arguments) -> anyhow::Result<Self> {
         let text = arguments
@@ -192,6 +211,7 @@ impl<'a> Payout<'a> {
         Ok(Self {
             arguments,
             sender,
+            search_digest: compute_search_digest(arguments, &rows)?,
             rows,
             id_lines,
             node_cache: NodeCache::default(),
@@ -305,12 +325,7 @@ impl<'a> Payout<'a> {
             }
         }
         report_line_errors(&errors)?;
-        let check_ledger = async || self.check_ledger(&transfers, journal_state, choices).await;
-        let is_contradiction = |error: &anyhow::Error| {
-            error.downcast_ref().is_some_and(mesa_client::ClientError::is_contradiction)
-        };
-        let (plan, checkpoint) =
-            self.sender.get_client().retry_from_next_node(check_ledger, is_contradiction).await?;
+        let (plan, checkpoint) = self.check_ledger(&transfers, journal_state, choices).await?;
         self.check_transfers(&plan.transfers, &accounts)?;
         let totals = check_funds(&self.sender, &plan.transfers, self.uses_batches, 0).await?;
         Ok((plan, totals, checkpoint))
@@ -368,6 +383,29 @@ impl<'a> Payout<'a> {
         }
     }
 
+    /// Returns the `cutoffs` of a search, and its first height. If that is pruned, and an earlier run has searched for the
+    /// same rows, the search continues that run's.
+    async fn select_search_start(
+        &self,
+        cutoffs: Vec<Option<Cutoff>>,
+        journal_state: &JournalState,
+        options: ReadOptions,
+    ) -> anyhow::Result<(Vec<Option<Cutoff>>, u64)> {
+        let Decisions { end_height, search_digest, .. } = journal_state.decisions;
+        let first_height = self.select_first_height(&cutoffs, options).await;
+        if let Some(end_height) = end_height.filter(|_| search_digest == Some(self.search_digest))
+            && match first_height {
+                Ok(height) => {
+                    height < end_height && is_pruned(self.sender.get_client(), height, options).await
+                }
+                Err(_) => true,
+            }
+        {
+            return Ok((vec![Some(Cutoff::Height(end_height)); cutoffs.len()], end_height));
+        }
+        Ok((cutoffs, first_height?))
+    }
+
     fn build_search<'s>(
         &'s self,
         transfers: &'s [Transfer<'s>],
@@ -388,49 +426,85 @@ impl<'a> Payout<'a> {
         journal_state: &JournalState,
         choices: &Choices<'r>,
     ) -> anyhow::Result<(Plan<'r>, Checkpoint)> {
-        const SEARCH_ERROR: &str = "cannot search the ledger for earlier payments; limit the search with --since, \
-                                    or, for rows without a payment_id, pass --pay-again (as --pay-again=LINE,... if an earlier run had that option)";
-        let checkpoint = Checkpoint::read_unreserved(&self.sender).await?;
-        let (end_height, options) = (checkpoint.end_height, checkpoint.get_options());
-        let build_plan = |payments: &[_]| {
-            choices.plan_transfers(&self.rows, transfers, payments, journal_state, end_height)
+        let build_plan = |payments: &[_], checkpoint: Checkpoint| {
+            choices.plan_transfers(&self.rows, transfers, payments, journal_state, checkpoint.end_height)
         };
-        let cutoffs = choices.list_search_cutoffs(transfers, journal_state, end_height);
-        let first_height = self.select_first_height(&cutoffs, options).await.context(SEARCH_ERROR)?;
-        if cutoffs
-            .iter()
-            .all(|cutoff| matches!(cutoff, Some(Cutoff::Height(height)) if *height >= end_height))
-        {
-            return Ok((build_plan(&[])?, checkpoint));
-        }
-        let search = self.build_search(transfers, journal_state, first_height, checkpoint.slot);
-        let first_nonce = self.select_first_nonce(journal_state, &cutoffs, first_height);
-        let earlier =
-            EarlierChains::search_chains(&search, &cutoffs, first_nonce).await.context(SEARCH_ERROR)?;
-        let search = earlier.continue_search(search);
-        let prove_payments = async {
-            check_node_count(search.client).await?;
-            earlier
-                .check_trust(self.arguments.trust_old_archive || search.client.get_options().trusts_node)?;
-            let (first_nonce, end_nonce) = (first_nonce.max(earlier.get_next_nonce()), checkpoint.nonce);
-            ensure!(
-                first_nonce <= end_nonce,
-                "the first nonce of the search is {first_nonce}, expected at most the wallet's next nonce {end_nonce}"
-            );
-            let bounds = NonceBounds { first_nonce, end_nonce, slot: checkpoint.slot, is_exact: false };
-            match search.list_all_payments(bounds).await {
-                Err(error) if error.is::<UnconfirmedSearch>() => Err(error),
-                payments => payments.context(SEARCH_ERROR),
+        // A confirmation counts once, so an old state would waste it.
+        let min_slot = match choices.has_new_confirmation() {
+            true => find_latest_slot(&self.build_search(&[], journal_state, 1, Slot::GENESIS)).await?,
+            false => Slot::GENESIS,
+        };
+        let unproven_checkpoint = Cell::new(None);
+        let search_ledger = async || {
+            let checkpoint = Checkpoint::read_unreserved(&self.sender, min_slot).await?;
+            let cutoffs = choices.list_search_cutoffs(transfers, journal_state, checkpoint.end_height);
+            let start = self.select_search_start(cutoffs, journal_state, checkpoint.get_options()).await;
+            let (cutoffs, first_height) = start.context(SEARCH_ERROR)?;
+            let is_covered = |cutoff: &_| matches!(cutoff, Some(Cutoff::Height(height)) if *height >= checkpoint.end_height);
+            if cutoffs.iter().all(is_covered) {
+                return Ok((Vec::new(), checkpoint));
             }
+            let search = self.build_search(transfers, journal_state, first_height, checkpoint.slot);
+            let first_nonce = self.select_first_nonce(journal_state, &cutoffs, first_height);
+            let earlier =
+                EarlierChains::search_chains(&search, &cutoffs, first_nonce).await.context(SEARCH_ERROR)?;
+            unproven_checkpoint.set(Some(checkpoint));
+            let payments = self
+                .prove_payments(&earlier.continue_search(search), &earlier, first_nonce, checkpoint)
+                .await?;
+            Ok((earlier.list_with(payments), checkpoint))
         };
-        match prove_payments.await {
-            Ok(payments) => Ok((build_plan(&earlier.list_with(payments))?, checkpoint)),
+        match retry_search(self.sender.get_client(), search_ledger).await {
+            Ok((payments, checkpoint)) => Ok((build_plan(&payments, checkpoint)?, checkpoint)),
             Err(error) => {
                 // A refusal needs no proof, and names the rows.
-                build_plan(&earlier.list_with(search.list_unproven_payments().await.context(SEARCH_ERROR)?))?;
+                if let Some(checkpoint) = unproven_checkpoint.get() {
+                    let cutoffs =
+                        choices.list_search_cutoffs(transfers, journal_state, checkpoint.end_height);
+                    let payments =
+                        self.list_unproven_payments(transfers, cutoffs, journal_state, checkpoint.slot).await;
+                    build_plan(&payments.context(SEARCH_ERROR)?, checkpoint)?;
+                }
                 Err(error)
             }
         }
+    }
+
+    /// Lists the payments of `search`, with a proof of each nonce from `first_nonce` up to `checkpoint`.
+    async fn prove_payments(
+        &self,
+        search: &Search<'_>,
+        earlier: &EarlierChains,
+        first_nonce: u64,
+        checkpoint: Checkpoint,
+    ) -> anyhow::Result<Vec<EarlierPayment>> {
+        check_node_count(search.client).await?;
+        earlier.check_trust(self.arguments.trust_old_archive || search.client.get_options().trusts_node)?;
+        let (first_nonce, end_nonce) = (first_nonce.max(earlier.get_next_nonce()), checkpoint.nonce);
+        ensure!(
+            first_nonce <= end_nonce,
+            "the first nonce of the search is {first_nonce}, expected at most the wallet's next nonce {end_nonce}"
+        );
+        let bounds = NonceBounds { first_nonce, end_nonce, slot: checkpoint.slot, is_exact: false };
+        match search.list_all_payments(bounds).await {
+            Err(error) if error.is::<UnconfirmedSearch>() => Err(error),
+            payments => payments.context(SEARCH_ERROR),
+        }
+    }
+
+    /// Lists the payments that one node shows up to at least `end_slot`, and those of the earlier chains.
+    async fn list_unproven_payments(
+        &self,
+        transfers: &[Transfer<'_>],
+        cutoffs: Vec<Option<Cutoff>>,
+        journal_state: &JournalState,
+        end_slot: Slot,
+    ) -> anyhow::Result<Vec<EarlierPayment>> {
+        let options = ReadOptions::CONFIRMED.with_min_slot(end_slot);
+        let (cutoffs, first_height) = self.select_search_start(cutoffs, journal_state, options).await?;
+        let search = self.build_search(transfers, journal_state, first_height, end_slot);
+        let earlier = EarlierChains::search_chains(&search, &cutoffs, u64::MAX).await?;
+        Ok(earlier.list_with(earlier.continue_search(search).list_unproven_payments().await?))
     }
 
     /// Returns a nonce below which a search from `first_height`, for rows with `cutoffs`, needs none.
@@ -483,16 +557,13 @@ impl<'a> Payout<'a> {
             return Ok(HashMap::new());
         }
         let end_slot = self.wait_for_other_payouts(journal_state).await?;
-        let options = ReadOptions::CONFIRMED.with_min_slot(end_slot);
         let cutoffs = Choices::new(&self.rows, journal_state, None, false)?.list_search_cutoffs(
             &transfers,
             journal_state,
             0,
         );
-        let first_height = self.select_first_height(&cutoffs, options).await?;
-        let search = self.build_search(&transfers, journal_state, first_height, end_slot);
-        let earlier = EarlierChains::search_chains(&search, &cutoffs, u64::MAX).await?;
-        let payments = earlier.list_with(earlier.continue_search(search).list_unproven_payments().await?);
+        let payments =
+            self.list_unproven_payments(&transfers, cutoffs.clone(), journal_state, end_slot).await?;
         let conflicts = transfers.iter().zip(describe_conflicts(&transfers, &cutoffs, &payments));
         Ok(conflicts.filter_map(|(transfer, conflict)| Some((transfer.line, conflict?))).collect())
     }
@@ -509,12 +580,13 @@ impl<'a> Payout<'a> {
         state.end_interrupted(wallet).await?;
         let action = select_action(&self.sender, journal.get_state()).await?;
         journal.resolve_transactions(wallet, action, Commitment::Confirmed).await?;
-        check_earlier_run(&self.sender, &self.node_cache, &self.rows, journal).await?;
+        let paid = check_earlier_runs(&self.sender, &self.node_cache, &self.rows, journal).await?;
         let (Plan { transfers, skipped, decisions }, _, checkpoint) =
             self.plan_transfers(journal.get_state(), choices).await?;
         // Another machine may have begun during the search.
         self.check_result_file(journal.get_state(), result_path)?;
-        journal.append_record(Record::Decisions(decisions))?;
+        let search_digest = Some(self.search_digest);
+        journal.append_record(Record::Decisions(Decisions { search_digest, ..decisions }))?;
         if !skipped.is_empty() {
             journal.append_record(Record::Signed(Entry::from_attempts(skipped)))?;
         }
@@ -535,7 +607,7 @@ impl<'a> Payout<'a> {
             totals,
             progress: start_progress_bar("Paying", transfers.len()),
         };
-        let mut result = rounds.pay_transfers(transfers, checkpoint.nonce).await;
+        let mut result = rounds.pay_transfers(paid, transfers, checkpoint.nonce).await;
         if let Some(slot) = find_last_paid_slot(journal.get_state()).filter(|_| result.is_ok()) {
             state.write_last_slot(wallet.get_id(), slot);
             let options = ReadOptions::from(self.sender.commitment).with_min_slot(slot);

@@ -15,6 +15,7 @@ use mesa_types::{Instruction, Transaction};
 
 use super::earlier_payments::{EarlierPayment, NodeCache, PaymentRecord, Search, Transfer};
 use super::matching::MatchIndex;
+use super::node_searches::retry_search;
 use super::payment_ids::split_payment_id;
 use super::sheet::{MAX_REPORTED_ERRORS, Payment};
 use crate::wallet::format::{escape_for_terminal, format_time};
@@ -192,6 +193,10 @@ impl<'a> Choices<'a> {
             has_confirmed_all: *has_confirmed_all || pay_again.is_some_and(<[_]>::is_empty),
             skips_paid,
         })
+    }
+
+    pub fn has_new_confirmation(&self) -> bool {
+        !self.confirmed_rows.is_empty()
     }
 
     /// Returns the confirmation of each of `transfers`. Those of this run cover the blocks below `end_height`.
@@ -443,8 +448,8 @@ pub async fn select_action(sender: &Sender, journal_state: &JournalState) -> any
 
 /// Whether a payment from the first height of `search` on matches one of its rows.
 pub async fn has_later_match(search: &Search<'_>) -> anyhow::Result<bool> {
-    let mut payments =
-        search.list_proven_payments().await.context("cannot search the ledger for later payments")?;
+    let payments = retry_search(search.client, async || search.list_proven_payments().await).await;
+    let mut payments = payments.context("cannot search the ledger for later payments")?;
     payments.retain(|earlier| !earlier.is_before(Cutoff::Height(search.first_height)));
     Ok(!list_conflicts(search.transfers, &payments).is_empty())
 }

@@ -14,7 +14,7 @@ use mesa_types::receipt::HoldCloseReason;
 use mesa_types::{AccountId, AssetId, ChainId, Instruction, Leg, Slot, Transaction, TransactionId, WalletId};
 use tokio::sync::OnceCell;
 
-use super::node_searches::NodeSearches;
+use super::node_searches::{NodeSearches, UnconfirmedSearch};
 use super::own_transactions::{NonceBounds, OwnTransactions};
 use super::payment_ids::split_payment_id;
 use super::sheet::Payment;
@@ -190,8 +190,10 @@ pub async fn verify_since_height(client: &Client, since_ms: u64, height: u64) ->
     let time_ms = prove_block_time(client, height - 1).await?;
     ensure!(
         time_ms < since_ms,
-        "the validator reports that --since begins at height {height}, but the preceding block is dated {}",
-        format_time(time_ms)
+        ClientError::InvalidResponse(format!(
+            "the validator reports that --since begins at height {height}, but the preceding block is dated {}",
+            format_time(time_ms)
+        ))
     );
     Ok(())
 }
@@ -203,8 +205,13 @@ pub async fn find_first_height(
     options: ReadOptions,
 ) -> anyhow::Result<u64> {
     let height = match since_ms {
-        Some(timestamp_ms) => (client.read(&FindHeight { timestamp_ms }, options).await?.value)
-            .context("--since is after the latest block, expected a time in the past")?,
+        Some(timestamp_ms) => {
+            let find_height = async |client: &Client| {
+                let height = client.read(&FindHeight { timestamp_ms }, options).await?.value;
+                height.context("--since is after the latest block, expected a time in the past")
+            };
+            client.retry_on_each_node(find_height).await?
+        }
         None => 1,
     };
     if let Some(since_ms) = since_ms.filter(|_| height > MAX_LAG_BLOCKS + 1) {
@@ -212,6 +219,12 @@ pub async fn find_first_height(
     }
     // The first blocks after an outage are dated at its start.
     Ok(height.saturating_sub(MAX_LAG_BLOCKS).max(1))
+}
+
+/// Whether the nodes of `client` have pruned `height`. A search would report that only after its retry timeout.
+pub async fn is_pruned(client: &Client, height: u64, options: ReadOptions) -> bool {
+    let header = client.read_header(height, options).await;
+    header.is_err_and(|error| error.get_code() == Some(ErrorCode::HistoryUnavailable))
 }
 
 /// Lists the records of `postings` that have a proof.
@@ -417,6 +430,24 @@ impl<'a> Search<'a> {
         self.date_payments(payments, false).await
     }
 
+    /// Lists the proven payments from the first height on that any of the asked nodes shows, oldest first. It needs no
+    /// stake, because a run whose rows are all confirmed may list less.
+    pub async fn list_new_payments(&self) -> anyhow::Result<Vec<EarlierPayment>> {
+        // Most of these histories have only the payout's own transactions, which are proven already.
+        let mut payments = self.search_history(false, |_| Ok(())).await?;
+        if !payments.is_empty() {
+            payments = self.search_history(true, |_| Ok(())).await?;
+        }
+        if self.client.list_addresses().len() > 1 {
+            match NodeSearches::run_searches(self, &payments).await {
+                Err(error) if error.is::<UnconfirmedSearch>() => {}
+                searches => searches?.extend_payments(&mut payments),
+            }
+        }
+        payments.retain(|payment| payment.height >= self.first_height);
+        self.date_payments(payments, true).await
+    }
+
     /// Lists the proven payments that any of several nodes shows, oldest first.
     pub async fn list_proven_payments(&self) -> anyhow::Result<Vec<EarlierPayment>> {
         let mut payments = self.search_history(true, |_| Ok(())).await?;
@@ -481,10 +512,12 @@ impl<'a> Search<'a> {
             let time_ms = prove_block_time(client, payment.height).await?;
             ensure!(
                 latest_ms.saturating_sub(time_ms) >= COPY_PERIOD_MS,
-                "the validator dates transaction {} five days before its latest block, but the proven times are {} and {}",
-                record.id,
-                format_time(time_ms),
-                format_time(latest_ms)
+                ClientError::InvalidResponse(format!(
+                    "the validator dates transaction {} five days before its latest block, but the proven times are {} and {}",
+                    record.id,
+                    format_time(time_ms),
+                    format_time(latest_ms)
+                ))
             );
         }
         Ok(payments)

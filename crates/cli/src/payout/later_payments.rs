@@ -3,12 +3,13 @@
 use std::collections::HashMap;
 
 use anyhow::{Context, bail, ensure};
-use mesa_api::{ErrorCode, ReadOptions, TransactionRecord};
-use mesa_types::{Instruction, Slot};
+use mesa_api::{ReadOptions, Response, TransactionRecord};
+use mesa_client::ClientError;
+use mesa_types::{Instruction, SequenceId, Slot};
 
 use super::duplicates::{format_conflicts, has_later_match, list_conflicts};
-use super::earlier_payments::{EarlierPayment, NodeCache, Search, Transfer};
-use super::node_searches::{NodeSearches, UnconfirmedSearch};
+use super::earlier_payments::{COPY_PERIOD_MS, EarlierPayment, NodeCache, Search, Transfer, is_pruned};
+use super::node_searches::retry_search;
 use super::own_transactions::{NonceBounds, RunningPayout};
 use super::results::find_last_paid_slot;
 use crate::wallet::journal::{FinalOutcome, Journal, JournalState, Record, RowKey};
@@ -16,19 +17,16 @@ use crate::wallet::sender::Sender;
 
 const SEARCH_ERROR: &str = "cannot search the payments of another payer";
 
-/// Lists the payments from the first height of `search` on that any of the asked nodes shows.
-async fn list_new_payments(search: &Search<'_>) -> anyhow::Result<Vec<EarlierPayment>> {
-    let mut payments = search.list_unproven_payments().await.context(SEARCH_ERROR)?;
-    if search.client.list_addresses().len() > 1 {
-        match NodeSearches::run_searches(search, &payments).await {
-            // A run whose rows are all confirmed needs no stake.
-            Err(error) if error.is::<UnconfirmedSearch>() => {}
-            searches => searches.context(SEARCH_ERROR)?.extend_payments(&mut payments),
-        }
-    }
-    payments.retain(|payment| payment.height >= search.first_height);
-    payments.sort_by_key(|payment| payment.height);
-    Ok(payments)
+/// Returns a proven height after the end slot of `search`, and the payments up to at least there. The search must have a row.
+async fn search_new_blocks(search: &Search<'_>) -> anyhow::Result<(u64, Vec<EarlierPayment>)> {
+    let search_blocks = async || {
+        // So no validator can make the next search skip a block.
+        let end =
+            search.client.get_verified_balance(search.transfers[0].leg.from, search.options).await?.context;
+        let options = search.options.with_min_slot(end.slot);
+        Ok((end.height + 1, Search { options, ..*search }.list_new_payments().await?))
+    };
+    retry_search(search.client, search_blocks).await.context(SEARCH_ERROR)
 }
 
 /// Fails if one of `payments` matches one of the `unpaid` rows.
@@ -44,46 +42,44 @@ fn check_unpaid_rows(unpaid: &[Transfer<'_>], payments: &[EarlierPayment]) -> an
     Ok(())
 }
 
-/// Reports the rows that `run_name` has `paid` and that match one of `payments`, and then fails.
+/// Reports the `paid` rows that match one of `payments`, which are complete below `end_height`, and then fails.
 fn check_paid_rows(
     paid: &[Transfer<'_>],
     payments: &[EarlierPayment],
-    run_name: &str,
+    end_height: u64,
     journal: &mut Journal,
 ) -> anyhow::Result<()> {
     let conflicts = list_conflicts(paid, payments);
-    if conflicts.is_empty() {
-        return Ok(());
-    }
     // No later run repeats this report once the record is durable, so it is complete and comes first.
     for (line, payment) in &conflicts {
         eprintln!("May be paid twice: line {line}: {payment}");
     }
-    journal.append_record(Record::Decisions(journal.get_state().decisions.clone()))?;
-    bail!(
-        "{} rows that {run_name} paid may be paid twice, because another payer made a matching payment meanwhile:{}",
+    journal.append_record(Record::Compared(end_height))?;
+    ensure!(
+        conflicts.is_empty(),
+        "{} rows that this payout paid may be paid twice, because another payer made a matching payment meanwhile:{}",
         conflicts.len(),
         format_conflicts(&conflicts)
-    )
+    );
+    Ok(())
 }
 
-/// Fails once if another payer has also paid one of the `rows` that an unfinished run paid, before that run's last
-/// payment. Every transaction of `journal` must have its ending.
-pub async fn check_earlier_run(
+/// Returns the `rows` that the earlier runs of an unfinished payout have paid. Fails once if another payer has also paid
+/// one of them. Every transaction of `journal` must have its ending.
+pub async fn check_earlier_runs<'r>(
     sender: &Sender,
     node_cache: &NodeCache,
-    rows: &[(u64, RowKey)],
+    rows: &'r [(u64, RowKey)],
     journal: &mut Journal,
-) -> anyhow::Result<()> {
-    let journal_state = journal.get_state();
-    let Some((first_height, slot)) =
-        journal_state.decisions.end_height.zip(find_last_paid_slot(journal_state))
-    else {
-        return Ok(());
+) -> anyhow::Result<Vec<Transfer<'r>>> {
+    let (client, journal_state) = (sender.get_client(), journal.get_state());
+    let first_height = journal_state.compared_height.or(journal_state.decisions.end_height);
+    let Some((first_height, paid_slot)) = first_height.zip(find_last_paid_slot(journal_state)) else {
+        return Ok(Vec::new());
     };
     let lines = HashMap::<_, _>::from_iter(rows.iter().map(|(line, row)| (row, *line)));
     let attempts = journal_state.list_instructions(|_, _| true)?;
-    let paid = Vec::from_iter(attempts[journal_state.checked_attempt_count..].iter().filter_map(
+    let paid = Vec::from_iter(attempts[journal_state.completed_attempt_count..].iter().filter_map(
         |(attempt, instruction)| match (&attempt.ending, instruction) {
             (Some(FinalOutcome::Applied { .. }), Instruction::Transfer { leg, .. }) => {
                 let (row, line) = lines.get_key_value(attempt.row.as_ref()?)?;
@@ -93,22 +89,25 @@ pub async fn check_earlier_run(
         },
     ));
     if paid.is_empty() {
-        return Ok(());
+        return Ok(paid);
     }
-    let search = Search::new(sender, node_cache, &paid, journal_state, first_height, slot);
-    let error = search.client.read_header(first_height, search.options).await.err();
-    if error.is_some_and(|error| error.get_code() == Some(ErrorCode::HistoryUnavailable)) {
+    let latest = client.get_verified_catalog(ReadOptions::FINALIZED).await.context(SEARCH_ERROR)?.context;
+    let search =
+        Search::new(sender, node_cache, &paid, journal_state, first_height, paid_slot.max(latest.slot));
+    let (end_height, mut payments) = if is_pruned(client, first_height, search.options).await {
         eprintln!(
-            "Warning: the listed nodes have pruned height {first_height}, so the {} rows that the previous run paid \
-             were not compared with other payers' payments",
+            "Warning: the listed nodes have pruned height {first_height}, so the {} rows that earlier runs paid \
+             were not compared with the payments since then",
             paid.len()
         );
-        return Ok(());
-    }
-    let mut payments = list_new_payments(&search).await?;
-    // A later payment was not in flight with the row. It may be next month's.
-    payments.retain(|payment| payment.record.as_ref().is_some_and(|record| record.slot <= slot));
-    check_paid_rows(&paid, &payments, "an earlier run", journal)
+        (latest.height + 1, Vec::new())
+    } else {
+        search_new_blocks(&search).await?
+    };
+    // A later payment may be next week's.
+    let end_slot = Slot(paid_slot.0 + COPY_PERIOD_MS / client.get_genesis().genesis.slot_duration_ms);
+    payments.retain(|payment| payment.record.as_ref().is_some_and(|record| record.slot <= end_slot));
+    check_paid_rows(&paid, &payments, end_height, journal).map(|()| paid)
 }
 
 /// A state of the payer at which a search ends.
@@ -122,21 +121,34 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
-    /// Returns a current state whose next nonce no payout has reserved.
-    pub async fn read_unreserved(sender: &Sender) -> anyhow::Result<Self> {
-        let payer = sender.get_client().wait_until_unreserved(sender.wallet.get_id()).await;
+    /// Returns a state from `min_slot` on whose next nonce no payout has reserved. Its height is proven, because a false
+    /// one would make a confirmation cover later payments, or omit earlier ones.
+    pub async fn read_unreserved(sender: &Sender, min_slot: Slot) -> anyhow::Result<Self> {
+        let (client, wallet) = (sender.get_client(), sender.wallet.get_id());
+        let payer = client.wait_until_unreserved(wallet).await;
         let payer = payer.context("cannot tell whether another payout of this wallet is running")?;
-        let checkpoint =
-            Self { end_height: payer.context.height + 1, slot: payer.context.slot, nonce: payer.value.nonce };
-        // A confirmation would otherwise cover later payments.
-        let proven = sender.get_client().get_verified_catalog(checkpoint.get_options()).await?.context;
-        ensure!(
-            proven.height >= payer.context.height,
-            "the validator reports height {}, but proves only height {}",
-            payer.context.height,
-            proven.height
+        let (nonce, min_slot) = (payer.value.nonce, min_slot.max(payer.context.slot));
+        let (sequence, options) =
+            (SequenceId { wallet, is_trade: false }, ReadOptions::CONFIRMED.with_min_slot(min_slot));
+        let account =
+            payer.value.accounts.first().ok_or(ClientError::InvalidResponse("accounts is empty".into()))?;
+        let proven = client.get_verified_nonce(sequence, account.id, options).await?;
+        if proven.value == nonce {
+            return Ok(Self { end_height: proven.context.height + 1, slot: proven.context.slot, nonce });
+        }
+        let message = format!(
+            "the wallet's nonce in slot {min_slot} is reported as {nonce}, and proven as {} in slot {}",
+            proven.value, proven.context.slot
         );
-        Ok(checkpoint)
+        ensure!(proven.value > nonce, ClientError::InvalidResponse(message));
+        // Another payer has consumed it meanwhile, so the state precedes that block.
+        match client.get_verified_nonce_receipt(wallet, nonce, options).await {
+            Ok(Response { context, .. }) if context.slot > min_slot => {
+                Ok(Self { end_height: context.height, slot: Slot(context.slot.0 - 1), nonce })
+            }
+            Ok(_) => bail!(ClientError::InvalidResponse(message)),
+            Err(error) => Err(error).context(ClientError::InvalidResponse(message)),
+        }
     }
 
     pub fn get_options(&self) -> ReadOptions {
@@ -166,8 +178,13 @@ impl<'a> LaterPayments<'a> {
         transfers: &[Transfer<'_>],
         journal_state: &JournalState,
     ) -> anyhow::Result<u64> {
-        let end = Checkpoint::read_unreserved(self.sender).await?;
-        self.payments = self.check_transfers(transfers, journal_state, end).await?;
+        let search_blocks = async || {
+            let end = Checkpoint::read_unreserved(self.sender, self.checkpoint.slot).await?;
+            Ok((end, self.list_payments(transfers, journal_state, end).await?))
+        };
+        let (end, payments) = retry_search(self.sender.get_client(), search_blocks).await?;
+        check_unpaid_rows(transfers, &payments)?;
+        self.payments = payments;
         self.payments.retain(|payment| payment.height < end.end_height);
         self.checkpoint = end;
         Ok(end.nonce)
@@ -177,6 +194,16 @@ impl<'a> LaterPayments<'a> {
     /// must have covered those, and each lower nonce must be searched or consumed by this run.
     pub fn set_checkpoint(&mut self, checkpoint: Checkpoint) {
         self.checkpoint = checkpoint;
+    }
+
+    /// Journals that no payment before the checkpoint matches an unpaid row, which a later run needs once those blocks are
+    /// pruned.
+    pub fn record_checkpoint(&self, journal: &mut Journal) -> anyhow::Result<()> {
+        let height = self.checkpoint.end_height;
+        match journal.get_state().decisions.end_height < Some(height) {
+            true => journal.append_record(Record::Searched(height)),
+            false => Ok(()),
+        }
     }
 
     /// Searches up to the proven `reservation`, which consumed `nonce`. Returns false if an earlier reservation covers
@@ -189,13 +216,17 @@ impl<'a> LaterPayments<'a> {
         nonce: u64,
     ) -> anyhow::Result<bool> {
         let end = Checkpoint { end_height: reservation.height + 1, slot: reservation.slot, nonce };
-        match self.check_transfers(transfers, journal_state, end).await {
-            Err(error) if error.is::<RunningPayout>() => Ok(false),
-            result => result.map(|_| true),
-        }
+        let search_blocks = async || match self.list_payments(transfers, journal_state, end).await {
+            Err(error) if error.is::<RunningPayout>() => Ok(None),
+            payments => payments.map(Some),
+        };
+        let Some(payments) = retry_search(self.sender.get_client(), search_blocks).await? else {
+            return Ok(false);
+        };
+        check_unpaid_rows(transfers, &payments).map(|()| true)
     }
 
-    /// Fails if a payment since the last call matches one of the rows that this run has `paid`, or an `unpaid` one.
+    /// Fails if a payment since the last call matches one of the `paid` rows, or an `unpaid` one.
     /// Only payouts respect a reservation, and a payee's settlement or capture consumes no nonce of the payer.
     pub async fn check_new_blocks(
         &mut self,
@@ -204,22 +235,31 @@ impl<'a> LaterPayments<'a> {
         journal: &mut Journal,
     ) -> anyhow::Result<()> {
         let transfers = [paid, unpaid].concat();
-        let Some(account) = transfers.first().map(|transfer| transfer.leg.from) else { return Ok(()) };
-        let slot = find_last_paid_slot(journal.get_state()).unwrap_or_default();
-        let search = self.build_search(&transfers, journal.get_state(), slot);
-        // Its height is proven, so that a validator cannot make the next search skip a block.
-        let end =
-            search.client.get_verified_balance(account, search.options).await.context(SEARCH_ERROR)?.context;
-        let first_height = self.checked_height;
-        let payments = list_new_payments(&Search {
-            first_height,
-            options: search.options.with_min_slot(end.slot),
-            ..search
-        })
-        .await?;
-        self.checked_height = end.height + 1;
-        check_paid_rows(paid, &payments, "this run", journal)?;
-        check_unpaid_rows(unpaid, &payments)
+        if transfers.is_empty() {
+            return Ok(());
+        }
+        let (journal_state, checked_height) = (journal.get_state(), self.checked_height);
+        // At the start of a run, it precedes `checked_height`.
+        let compared_height =
+            journal_state.compared_height.filter(|_| !paid.is_empty()).unwrap_or(checked_height);
+        let search = self.build_search(
+            &transfers,
+            journal_state,
+            find_last_paid_slot(journal_state).unwrap_or_default(),
+        );
+        let (end_height, payments) =
+            search_new_blocks(&Search { first_height: compared_height.min(checked_height), ..search })
+                .await?;
+        let list_from =
+            |height| Vec::from_iter(payments.iter().filter(|payment| payment.height >= height).cloned());
+        self.checked_height = end_height.max(checked_height);
+        check_paid_rows(
+            paid,
+            &list_from(compared_height),
+            self.checked_height.max(compared_height),
+            journal,
+        )?;
+        check_unpaid_rows(unpaid, &list_from(checked_height))
     }
 
     /// Whether a payment of the running round, up to at least `end_slot`, matches one of the `unsent` rows.
@@ -244,8 +284,8 @@ impl<'a> LaterPayments<'a> {
         Search::new(sender, node_cache, transfers, journal_state, start.end_height, end_slot.max(start.slot))
     }
 
-    /// Returns the payments since the first search, of which none matches one of `transfers`.
-    async fn check_transfers(
+    /// Returns the payments since the first search that may match one of `transfers`.
+    async fn list_payments(
         &self,
         transfers: &[Transfer<'_>],
         journal_state: &JournalState,
@@ -256,8 +296,6 @@ impl<'a> LaterPayments<'a> {
             NonceBounds { first_nonce: start.nonce, end_nonce: end.nonce, slot: end.slot, is_exact: true };
         let found = search.list_all_payments(bounds).await.context(SEARCH_ERROR)?;
         let later = found.into_iter().filter(|payment| payment.height >= search.first_height);
-        let payments = Vec::from_iter(self.payments.iter().cloned().chain(later));
-        check_unpaid_rows(transfers, &payments)?;
-        Ok(payments)
+        Ok(self.payments.iter().cloned().chain(later).collect())
     }
 }

@@ -2,6 +2,7 @@
 //! wallet sent from the payer's account, but one honest node does.
 
 use std::collections::HashSet;
+use std::future::ready;
 use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
@@ -9,9 +10,10 @@ use futures_util::StreamExt;
 use mesa_api::methods::{FindHeight, GetSlot};
 use mesa_api::{ErrorCode, ReadOptions};
 use mesa_client::{Client, ClientError};
-use mesa_types::{TransactionId, ValidatorId};
+use mesa_types::{Slot, TransactionId, ValidatorId};
 
-use super::earlier_payments::{EarlierPayment, Search};
+use super::earlier_payments::{EarlierPayment, Search, is_pruned};
+use super::own_transactions::RunningPayout;
 use super::sheet::Payment;
 use crate::wallet::account_history::MAX_LAG_BLOCKS;
 
@@ -54,6 +56,43 @@ impl UnconfirmedSearch {
     }
 }
 
+/// Runs `search`, which must have no effect. After an error that the active node alone can cause, it runs again with each
+/// other node as the active one.
+pub async fn retry_search<T>(
+    client: &Client,
+    search: impl AsyncFn() -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let is_node_fault = |error: &anyhow::Error| match error.downcast_ref() {
+        // No node reaches an overstated slot.
+        Some(ClientError::Rpc(error)) => !error.is_retryable() || error.data.name == ErrorCode::Timeout,
+        Some(error) => error.is_contradiction(),
+        None => error.is::<RunningPayout>(),
+    };
+    client.retry_from_next_node(search, is_node_fault).await
+}
+
+/// Returns the highest slot that one of several listed nodes proves to be finalized. One node can prove an old one.
+pub async fn find_latest_slot(search: &Search<'_>) -> anyhow::Result<Slot> {
+    let addresses = list_distinct_addresses(search.client);
+    if addresses.len() == 1 {
+        return Ok(Slot::GENESIS);
+    }
+    let prove_slot = async |address| {
+        let (client, _) = connect_node(search, address).await?;
+        Some(client.get_verified_catalog(ReadOptions::FINALIZED).await.ok()?.context.slot)
+    };
+    let count = search.client.count_required_validators().await?.max(2);
+    let slots = futures_util::stream::iter(addresses).map(prove_slot).buffer_unordered(count);
+    Ok(slots.filter_map(ready).take(count).fold(Slot::GENESIS, |latest, slot| ready(latest.max(slot))).await)
+}
+
+/// A node that is listed twice could report two ids.
+fn list_distinct_addresses(client: &Client) -> Vec<&str> {
+    let (mut addresses, mut listed_addresses) = (client.list_addresses(), HashSet::new());
+    addresses.retain(|address| listed_addresses.insert(*address));
+    addresses
+}
+
 /// Fails if `client` lists too few nodes for any search, which saves the time of its proofs.
 pub async fn check_node_count(client: &Client) -> anyhow::Result<()> {
     if !client.get_options().trusts_node {
@@ -74,20 +113,26 @@ impl NodeSearches {
             return Ok(searches);
         }
         let required_count = search.client.count_required_validators().await?;
-        let (known_keys, mut asked_addresses) =
-            (HashSet::from_iter(payments.iter().map(build_key)), HashSet::new());
-        // A node that is listed twice could report two ids.
-        let addresses = addresses.into_iter().filter(|address| asked_addresses.insert(*address));
-        let mut answers = futures_util::stream::iter(addresses)
+        let known_keys = HashSet::from_iter(payments.iter().map(build_key));
+        let mut answers = futures_util::stream::iter(list_distinct_addresses(search.client))
             .map(|address| search_node(search, address, &known_keys))
             .buffer_unordered(required_count.max(2));
-        let mut validators = HashSet::<ValidatorId>::new();
+        let (mut validators, mut proof_error) = (HashSet::<ValidatorId>::new(), None);
         while validators.len() < required_count.max(2)
             && let Some(answer) = answers.next().await
         {
-            let Some((validator, payments)) = answer? else { continue };
-            searches.payment_lists.push(payments);
-            validators.extend(validator);
+            match answer {
+                Ok(Some((validator, payments))) => {
+                    searches.payment_lists.push(payments);
+                    validators.extend(validator);
+                }
+                Ok(None) => {}
+                Err(error) => proof_error = Some(error),
+            }
+        }
+        // Otherwise a correct validator has answered, and has listed that payment if it exists.
+        if let Some(error) = proof_error.filter(|_| validators.len() < required_count.max(2)) {
+            return Err(error);
         }
         ensure!(
             trusts_node || validators.len() >= required_count,
@@ -112,14 +157,7 @@ async fn search_node(
     address: &str,
     known_keys: &HashSet<PaymentKey>,
 ) -> anyhow::Result<Option<(Option<ValidatorId>, Vec<EarlierPayment>)>> {
-    let unavailable_addresses = &search.node_cache.unavailable_addresses;
-    if unavailable_addresses.borrow().contains(address) {
-        return Ok(None);
-    }
-    let Ok((client, options)) = connect_node(search, address).await else {
-        unavailable_addresses.borrow_mut().insert(address.to_owned());
-        return Ok(None);
-    };
+    let Some((client, options)) = connect_node(search, address).await else { return Ok(None) };
     let mut first_height = search.first_height;
     // With a false and low height for `--since`, one validator would exclude the nodes that have pruned it.
     if let Some(timestamp_ms) = search.since_ms
@@ -127,9 +165,7 @@ async fn search_node(
     {
         first_height = first_height.max(response.value.unwrap_or(0).saturating_sub(MAX_LAG_BLOCKS));
     }
-    // Pruned history does not return, so a retry would only wait for its timeout.
-    let error = client.read_header(first_height, options).await.err();
-    if error.is_some_and(|error| error.get_code() == Some(ErrorCode::HistoryUnavailable)) {
+    if is_pruned(&client, first_height, options).await {
         return Ok(None);
     }
     let node_search = Search { client: &client, first_height, options, ..*search };
@@ -148,11 +184,18 @@ async fn search_node(
     Ok(Some((validator, payments)))
 }
 
-/// Returns a client of the node at `address` alone, and the options for a current state.
-async fn connect_node(search: &Search<'_>, address: &str) -> anyhow::Result<(Client, ReadOptions)> {
-    let client = search.client.connect_node(address, NODE_RETRY_TIMEOUT).await?;
-    // The quorum round excludes the state of a halted or lagging node.
-    let slot = client.read(&GetSlot {}, ReadOptions::FINALIZED).await?.value;
-    let options = search.options.with_min_slot(search.options.min_context_slot.unwrap_or_default().max(slot));
-    Ok((client, options))
+/// Returns a client of the node at `address` alone, and the options for a current state, unless that node is unavailable.
+async fn connect_node(search: &Search<'_>, address: &str) -> Option<(Client, ReadOptions)> {
+    let unavailable_addresses = &search.node_cache.unavailable_addresses;
+    if unavailable_addresses.borrow().contains(address) {
+        return None;
+    }
+    let connect = async {
+        let client = search.client.connect_node(address, NODE_RETRY_TIMEOUT).await?;
+        // The quorum round excludes the state of a halted or lagging node.
+        let slot = client.read(&GetSlot {}, ReadOptions::FINALIZED).await?.value;
+        let min_slot = search.options.min_context_slot.unwrap_or_default().max(slot);
+        anyhow::Ok((client, search.options.with_min_slot(min_slot)))
+    };
+    connect.await.inspect_err(|_| _ = unavailable_addresses.borrow_mut().insert(address.to_owned())).ok()
 }

@@ -88,8 +88,10 @@ impl<'a> OwnTransactions<'a> {
         // A validator could otherwise combine the current nonce with a proven but old balance.
         ensure!(
             record.slot <= slot,
-            "nonce {nonce} was consumed in slot {}, expected at most {slot}",
-            record.slot
+            ClientError::InvalidResponse(format!(
+                "nonce {nonce} was consumed in slot {}, expected at most {slot}",
+                record.slot
+            ))
         );
         let chain_id = &sender.get_client().get_genesis().chain_id;
         if record.receipt.code == Code::Applied
@@ -136,8 +138,10 @@ impl<'a> OwnTransactions<'a> {
                 record => {
                     ensure!(
                         !self.bounds.is_exact,
-                        "nonce {nonce} is pruned or precedes height {}, at which a validator reported it as unconsumed",
-                        search.first_height
+                        ClientError::InvalidResponse(format!(
+                            "nonce {nonce} is pruned or precedes height {}, at which it was unconsumed",
+                            search.first_height
+                        ))
                     );
                     verify_boundary(search, nonce, record).await?;
                     break;

@@ -138,16 +138,16 @@ pub struct Rounds<'a> {
 }
 
 impl Rounds<'_> {
-    /// Pays the `unpaid` rows, which no payment below `next_nonce` matches.
-    pub async fn pay_transfers(
+    /// Pays the `unpaid` rows, which no payment below `next_nonce` matches. Earlier runs have `paid` the others.
+    pub async fn pay_transfers<'r>(
         mut self,
-        mut unpaid: Vec<Transfer<'_>>,
+        mut paid: Vec<Transfer<'r>>,
+        mut unpaid: Vec<Transfer<'r>>,
         mut next_nonce: u64,
     ) -> anyhow::Result<()> {
         let min_row_count = if self.uses_batches { MIN_ROUND_ROWS } else { MIN_ROUND_TRANSFERS };
         let (mut row_limit, mut noop_count, mut stalled_count) = (min_row_count, 0, 0);
         let (sender, mut wallet_copy, mut previous_contention) = (self.sender, None, Contention::None);
-        let mut paid = Vec::new();
         self.later_payments.check_new_blocks(&paid, &unpaid, self.journal).await?;
         while !unpaid.is_empty() {
             if previous_contention != Contention::None {
@@ -163,6 +163,7 @@ impl Rounds<'_> {
                 // The previous wallet still assigns nonces to the transactions that were signed and not sent.
                 wallet_copy = Some(sender.wallet.copy_with_chain_nonce().await?);
             }
+            self.later_payments.record_checkpoint(self.journal)?;
             let wallet = wallet_copy.as_ref().unwrap_or(&sender.wallet);
             wallet.observe_chain_nonce(next_nonce);
             if !self.uses_batches {

@@ -45,9 +45,7 @@ class Dispatcher:
         async with self._rules_lock:
             if self._rules_version < BATCH_RULES_VERSION and time.monotonic() >= self._rules_deadline:
                 client = self._wallet.client
-                self._rules_version = await client.get_verified_rules_version(
-                    BATCH_RULES_VERSION
-                )
+                self._rules_version = await client.get_verified_rules_version(BATCH_RULES_VERSION)
                 self._rules_deadline = time.monotonic() + _RULES_VERSION_LIFETIME_SECONDS
         return self._rules_version
 

@@ -70,8 +70,10 @@ pub struct JournalState {
     version_2_rows: Vec<RowKey>,
     /// In the order of signing.
     pub attempts: Vec<Attempt>,
-    /// The length of `attempts` at the last [`Record::Decisions`]. Their double payments have been reported.
-    pub checked_attempt_count: usize,
+    /// The length of `attempts` at the last [`Record::Completed`].
+    pub completed_attempt_count: usize,
+    /// That of the last [`Record::Compared`] since then.
+    pub compared_height: Option<u64>,
     /// The latest attempts of each transaction.
     attempt_indexes: HashMap<TransactionId, Range<usize>>,
     /// The length of the complete lines.
@@ -108,7 +110,6 @@ impl JournalState {
                 (self.version_2_rows, self.has_passed_checks) = (confirmed_rows, true)
             }
             Record::Decisions(decisions) => {
-                self.checked_attempt_count = self.attempts.len();
                 self.replaced_decisions.push(std::mem::replace(&mut self.decisions, decisions));
                 (self.version_2_rows, self.has_passed_checks) = (Vec::new(), true)
             }
@@ -157,7 +158,12 @@ impl JournalState {
                     }
                 }
             }
-            Record::Completed => self.replaced_decisions.push(std::mem::take(&mut self.decisions)),
+            Record::Searched(height) => self.decisions.end_height = Some(height),
+            Record::Compared(height) => self.compared_height = Some(height),
+            Record::Completed => {
+                (self.completed_attempt_count, self.compared_height) = (self.attempts.len(), None);
+                self.replaced_decisions.push(std::mem::take(&mut self.decisions));
+            }
         }
         Ok(())
     }

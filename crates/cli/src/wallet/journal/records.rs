@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashSet};
 
 use mesa_api::encoding::Base64;
-use mesa_types::{ChainId, Slot, TransactionId};
+use mesa_types::{ChainId, Hash, Slot, TransactionId};
 use serde::{Deserialize, Serialize};
 
 use super::Attempt;
@@ -33,6 +33,10 @@ pub enum Record {
     /// The transaction, the index and the ending of each failed payment of a batch. It precedes the batch's ending.
     PaymentsFailed(Vec<(TransactionId, u8, FinalOutcome)>),
     Ended(Vec<(TransactionId, FinalOutcome)>),
+    /// Raises [`Decisions::end_height`].
+    Searched(u64),
+    /// Each repetition of a paid row below this height has been reported.
+    Compared(u64),
     Completed,
 }
 
@@ -111,4 +115,6 @@ pub struct Decisions {
     pub has_confirmed_all: bool,
     /// The last search for earlier payments covered the blocks below this height.
     pub end_height: Option<u64>,
+    /// Identifies the rows and the lower bounds of that search.
+    pub search_digest: Option<Hash>,
 }

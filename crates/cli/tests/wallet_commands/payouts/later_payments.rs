@@ -3,14 +3,19 @@
 use std::collections::BTreeMap;
 use std::process::Command;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use serde_json::Value;
+use mesa_api::ReadOptions;
+use serde_json::{Value, json};
 
+use super::other_payers::open_wallet;
 use super::{get_state_path, interrupt_payout, write_list};
 use crate::proxy::{Faults, Proxy};
 use crate::shell::Shell;
 
 const PAY: &str = "payout pay.csv --key alice";
+
+type Interceptor = fn(&str, &mut Value) -> Option<Value>;
 
 /// The command that precedes the next submission, by the address of its validator.
 static COMMANDS: Mutex<BTreeMap<String, Command>> = Mutex::new(BTreeMap::new());
@@ -22,8 +27,15 @@ fn run_before_submission(address: &str, request: &mut Value) -> Option<Value> {
     None
 }
 
+/// Returns the request interceptor of a proxy of validator 0 that runs `command` before the next submission.
+pub fn run_before_next_submission(shell: &Shell, command: &str) -> Option<Interceptor> {
+    COMMANDS.lock().unwrap().insert(shell.cluster.get_rpc_address(0), shell.build_command(command));
+    Some(run_before_submission)
+}
+
 /// Returns a command that pays bob from alice's account, and consumes none of her nonces.
-fn sign_settlement(shell: &Shell, amount: u32, reference: &str) -> &'static str {
+pub fn sign_settlement(shell: &Shell, amount: u32, reference: &str) -> &'static str {
+    std::fs::remove_file(shell.directory.path().join("deal.json")).ok();
     shell.run_text(&format!(
         "settle create deal.json --leg alice,bob,{amount},EUR --sender bob --reference {reference}"
     ));
@@ -34,11 +46,16 @@ fn sign_settlement(shell: &Shell, amount: u32, reference: &str) -> &'static str 
 
 /// Runs a payout that must fail with `expected`, because `command` runs directly before its first submission.
 fn assert_failure_after(shell: &Shell, command: &str, expected: &str) {
-    let address = shell.cluster.get_rpc_address(0);
-    let proxy = Proxy::start(&address, None);
-    COMMANDS.lock().unwrap().insert(address, shell.build_command(command));
-    proxy.set_faults(Faults { intercept_request: Some(run_before_submission), ..Faults::default() });
-    shell.assert_failure(&format!("{PAY} --trust-node --rpc {}", proxy.address), expected);
+    assert_payout_failure(shell, PAY, command, expected);
+}
+
+fn assert_payout_failure(shell: &Shell, payout: &str, command: &str, expected: &str) {
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    proxy.set_faults(Faults {
+        intercept_request: run_before_next_submission(shell, command),
+        ..Faults::default()
+    });
+    shell.assert_failure(&format!("{payout} --trust-node --rpc {}", proxy.address), expected);
 }
 
 #[test]
@@ -81,20 +98,83 @@ fn double_payment_of_a_killed_run_is_reported_once_by_the_next() {
     }
     child.kill().unwrap();
     child.wait().unwrap();
-    shell.assert_failure(PAY, "1 rows that an earlier run paid may be paid twice");
+    shell.assert_failure(PAY, "1 rows that this payout paid may be paid twice");
     shell.run_text(PAY);
     assert_eq!(shell.read_balance("bob", "EUR"), "1000022.00");
 }
 
+const REPEAT_FIRST_ROW: &str =
+    "transfer --key alice --to bob --amount 1 --asset EUR --reference a --state-dir other";
+
 #[test]
-#[should_panic(expected = "the double payment is not reported")]
-fn known_issue_rerun_omits_a_repetition_of_a_paid_row() {
+fn repetition_between_two_runs_is_reported_once() {
     let shell = Shell::start(1);
     write_list(&shell, "pay.csv", &["2,1,EUR,a", "2,20,EUR,b"]);
     interrupt_payout(&shell, "pay.csv", true);
-    shell.run_text("transfer --key alice --to bob --amount 1 --asset EUR --reference a --state-dir other");
-    let error = String::from_utf8(shell.build_command(PAY).output().unwrap().stderr).unwrap();
-    assert!(error.contains("May be paid twice: line 2:"), "the double payment is not reported: {error}");
+    shell.run_text(REPEAT_FIRST_ROW);
+    shell.assert_failure(PAY, "May be paid twice: line 2:");
+    shell.run_text(PAY);
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000022.00");
+    // A complete payout compares no row with a later payment.
+    shell.run_text(REPEAT_FIRST_ROW);
+    write_list(&shell, "pay.csv", &["2,1,EUR,a", "2,20,EUR,b", "2,300,EUR,c"]);
+    assert_eq!(shell.run_json(PAY)["paid"], 1);
+}
+
+#[test]
+fn repetition_during_the_third_run_is_reported_once() {
+    let shell = Shell::start(1);
+    write_list(&shell, "pay.csv", &["2,1,EUR,a", "2,600000,EUR,b"]);
+    for _ in 0..2 {
+        assert_failure_after(
+            &shell,
+            sign_settlement(&shell, 500_000, "unrelated"),
+            "failed with insufficient_funds",
+        );
+        shell.run_text("transfer --key bob --to alice --amount 500000 --asset EUR");
+    }
+    assert_failure_after(&shell, sign_settlement(&shell, 1, "a"), "May be paid twice: line 2:");
+    assert_eq!(shell.run_json(PAY)["already_paid"], 2);
+}
+
+#[test]
+fn payout_continues_its_search_after_its_start_is_pruned() {
+    static PRUNED_HEIGHT: AtomicU64 = AtomicU64::new(0);
+    // The search for reservations, which reads the latest records first, would wait for a minute of history.
+    let report_pruned_blocks = |_: &str, request: &mut Value| {
+        let parameters = &request["params"];
+        let first_height = match request["method"].as_str()? {
+            "getHistory" if parameters["oldestFirst"] == true => parameters["minHeight"].as_u64()?,
+            "getRawBlocks" => parameters["firstHeight"].as_u64()?,
+            _ => return None,
+        };
+        let data = json!({ "name": "history_unavailable", "isPermanent": true });
+        let error = json!({ "code": 2005, "message": "pruned", "data": data });
+        (first_height <= PRUNED_HEIGHT.load(Ordering::Relaxed))
+            .then(|| json!({ "jsonrpc": "2.0", "id": request["id"], "error": error }))
+    };
+    let shell = Shell::start(1);
+    let rows = Vec::from_iter((0..16).map(|index| format!("2,0.01,EUR,row-{index}"))).join("\n");
+    write_list(&shell, "pay.csv", &[&rows, "2,600000,EUR,last"]);
+    let payout = format!("{PAY} --single-transfers");
+    let spend_funds = sign_settlement(&shell, 500_000, "unrelated");
+    assert_payout_failure(&shell, &payout, spend_funds, "failed with insufficient_funds");
+    shell.run_text("transfer --key bob --to alice --amount 1000000 --asset EUR");
+    let (runtime, wallet) = open_wallet(&shell);
+    let first_receipt =
+        wallet.get_client().get_verified_nonce_receipt(wallet.get_id(), 0, ReadOptions::CONFIRMED);
+    PRUNED_HEIGHT.store(runtime.block_on(first_receipt).unwrap().context.height, Ordering::Relaxed);
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    proxy.set_faults(Faults { intercept_request: Some(report_pruned_blocks), ..Faults::default() });
+    let payout = format!("{payout} --rpc {}", proxy.address);
+
+    // No run has searched the pruned blocks for a new row.
+    write_list(&shell, "pay.csv", &[&rows, "2,600000,EUR,last", "2,7,EUR,new"]);
+    shell.assert_failure(&payout, "cannot search the ledger for earlier payments");
+    write_list(&shell, "pay.csv", &["2,600000,EUR,last", &rows]);
+    shell.run_text("transfer --key alice --to bob --amount 600000 --asset EUR --reference last");
+    shell.assert_failure(&payout, "line 2: paid at");
+    assert_eq!(shell.run_json(&format!("{payout} --skip-paid"))["already_paid"], 17);
 }
 
 #[test]

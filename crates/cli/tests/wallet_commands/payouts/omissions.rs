@@ -1,6 +1,7 @@
 //! A validator that omits or misdates the payer's transactions makes no payout repeat one.
 
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use mesa_api::{Commitment, ErrorCode, RpcError};
 use mesa_client::{Client, ClientOptions, Wallet};
@@ -8,6 +9,7 @@ use mesa_types::{AccountId, Instruction, Reference, WalletId};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
+use super::later_payments::{run_before_next_submission, sign_settlement};
 use super::{interrupt_payout, write_list};
 use crate::proxy::{Faults, Proxy};
 use crate::shell::Shell;
@@ -83,8 +85,16 @@ fn validator_cannot_raise_the_height_of_a_confirmation() {
     let shell = Shell::start(1);
     let (proxy, command) = prepare_payout(&shell);
     let raise_height = |response: &mut Value| response["result"]["context"]["height"] = json!(1_000_000_000);
-    proxy.set_faults(Faults { response_alteration: Some(("getWallet", raise_height)), ..Faults::default() });
-    shell.assert_failure(&format!("{command} --pay-again"), "but proves only height");
+    let command = format!("{command} --pay-again");
+    // The confirmation is journaled, and its row fails because the funds are spent before its submission.
+    let spend_funds = sign_settlement(&shell, 1_000_000, "unrelated");
+    let intercept_request = run_before_next_submission(&shell, spend_funds);
+    let response_alteration = Some(("getWallet", raise_height as fn(&mut Value)));
+    proxy.set_faults(Faults { response_alteration, intercept_request, ..Faults::default() });
+    shell.assert_failure(&command, "failed with insufficient_funds");
+    shell.run_text("transfer --key bob --to alice --amount 10 --asset EUR");
+    shell.run_text(PAYMENT);
+    shell.assert_failure(&command, "whose repetition does not cover it");
 }
 
 #[test]
@@ -425,6 +435,20 @@ fn second_node_must_prove_its_payment_and_its_outage_needs_trust_in_the_first() 
     shell.assert_failure(&command, "pass --trust-node");
     shell.run_text(&format!("{command} --trust-node"));
     assert_eq!(shell.read_balance("carol", "EUR"), "1000011.00");
+}
+
+#[test]
+fn node_that_does_not_prove_its_payment_stops_no_payout_that_two_others_confirm() {
+    let shell = Shell::start(4);
+    send_settlement(&shell);
+    let (proxy, command) = prepare_payout(&shell);
+    proxy.alter_values("getHistory", remove_hidden_records);
+    let second_proxy = Proxy::start(&shell.cluster.get_rpc_address(1), None);
+    second_proxy.alter_values("getReceiptProof", |proof| proof["block"]["results"] = json!([]));
+    let slow_proxy = Proxy::start(&shell.cluster.get_rpc_address(2), None);
+    slow_proxy.set_faults(Faults { delay: Duration::from_millis(100), ..Faults::default() });
+    let command = format!("{command} --skip-paid --rpc {},{}", second_proxy.address, slow_proxy.address);
+    assert_eq!(shell.run_json(&command)["already_paid"], 1);
 }
 
 #[test]

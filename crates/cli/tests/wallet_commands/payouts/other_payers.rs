@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::process::{Child, Stdio};
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use mesa_api::Commitment;
@@ -253,14 +254,37 @@ fn round_that_outlasts_its_expiry_is_continued() {
 }
 
 #[test]
+#[should_panic(expected = "the fees exceed those of the dry run")]
+fn known_issue_slow_payout_exceeds_its_fee_estimate() {
+    static IS_DELAYED: AtomicBool = AtomicBool::new(false);
+    // The second round is then no larger than the first.
+    let delay_first_submission = |_: &str, request: &mut Value| {
+        if request["method"] == "submitAndWait" && !IS_DELAYED.swap(true, Ordering::Relaxed) {
+            std::thread::sleep(Duration::from_secs(4));
+        }
+        None
+    };
+    let shell = Shell::start(1);
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    proxy.set_faults(Faults { intercept_request: Some(delay_first_submission), ..Faults::default() });
+    let rows = Vec::from_iter((0..4100).map(|index| format!("2,0.01,EUR,row-{index}")));
+    write_list(&shell, "pay.csv", &[&rows.join("\n")]);
+    let [stated, charged] = ["--dry-run", ""].map(|option| {
+        shell.run_json(&format!("payout pay.csv --key alice --rpc {} {option}", proxy.address))["fees"].take()
+    });
+    assert_eq!(stated, charged, "the fees exceed those of the dry run");
+}
+
+#[test]
 fn rows_that_the_expiry_leaves_unsent_do_not_make_a_payer_busy() {
-    /// By nonce. Each signs when it runs, because the first round outlasts a transaction's lifetime.
+    /// By nonce.
     static COMMANDS: Mutex<BTreeMap<u64, std::process::Command>> = Mutex::new(BTreeMap::new());
     let delay_submission = |_: &str, request: &mut Value| {
         let mesa_api::encoding::Base64(bytes) =
             serde_json::from_value(request["params"]["transactions"][0].clone()).ok()?;
         let nonce = mesa_types::Transaction::decode(&bytes).ok()?.body.envelope.nonce;
-        let end_time = std::time::Instant::now() + Duration::from_millis(if nonce < 14 { 4000 } else { 0 });
+        let end_time =
+            std::time::Instant::now() + Duration::from_millis(if (1..8).contains(&nonce) { 4000 } else { 0 });
         if let Some(mut command) = COMMANDS.lock().unwrap().remove(&nonce) {
             command.output().unwrap();
         }
@@ -268,9 +292,9 @@ fn rows_that_the_expiry_leaves_unsent_do_not_make_a_payer_busy() {
         None
     };
     let shell = Shell::start(1);
-    // A round consumes at most 8 nonces before its expiry, so these are in two rounds.
+    // The first ends the first round. The second round then pays at most 6 of its 16 rows before its expiry.
     let transfer = "transfer --key alice --to carol --amount 1 --asset EUR --state-dir other";
-    COMMANDS.lock().unwrap().extend([1, 9].map(|nonce| (nonce, shell.build_command(transfer))));
+    COMMANDS.lock().unwrap().extend([0, 2].map(|nonce| (nonce, shell.build_command(transfer))));
     let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
     proxy.set_faults(Faults { intercept_request: Some(delay_submission), ..Faults::default() });
     write_ascending_rows(&shell, 24);
@@ -312,7 +336,7 @@ fn payment_of_a_row_during_its_round_is_reported() {
     let (summary, error, balance) = pay_row_during_noops();
     assert_eq!((&summary[0], balance), (&json!(3), json!("1000621.00")));
     assert!(
-        error.contains("1 rows that this run paid may be paid twice") && error.contains("line 4: paid at"),
+        error.contains("1 rows that this payout paid may be paid twice") && error.contains("line 4: paid at"),
         "{error}"
     );
 }

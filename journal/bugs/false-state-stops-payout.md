@@ -1,0 +1,22 @@
+# One lying node stopped a payout beside correct ones
+
+**Found by** `python/tests/test_altered_replies.py`, and by model testers of the commands.
+
+| Lie | Effect | Fix |
+| --- | --- | --- |
+| A low height | `--pay-again` did not cover the matching payment, and counts only once | A checkpoint takes its height from a proof of the payer's nonce. If another payer has consumed that nonce meanwhile, it takes it from that transaction's proof |
+| A high height | The payout refused it, unless the chain had reached it by then | The same |
+| A false nonce | A later search failed, or the row expired | The same proofs contradict it |
+| An old state that was once true | As for a low height | Before a new confirmation, over 1/3 of the stake proves a finalized slot, and the checkpoint must reach the highest |
+| A contradiction in any search but the first | The payout stopped | Every search starts again from each other node |
+| An invented payment | The payout stopped, because a match needed no proof | A later search proves a history that has another payment. The first names unproven matches only after every node has failed |
+| A second node's payment without a proof | The payout stopped, and named that node | It stops only if too few other validators answer |
+
+**Cause.** The height and the nonce came from `getWallet`, and only an upper bound of the height was checked. The retry covered one search, and several of its checks returned untyped errors.
+
+**Wrong guess.** A node that replays all of its state seemed to be the strongest liar. The client leaves that one before the payout starts, so the test replays only the two answers of the checkpoint.
+
+**Cost.** `--pay-again` connects to over 1/3 of the stake once more. A node that overstates its slot by much can delay a search by the retry timeout. A node can still invent a live hold with a pruned record, against a payer that has holds, which needs `--pay-again=LINE`.
+
+**Tests.** `test_false_state_wastes_no_confirmation`, `node_that_does_not_prove_its_payment_stops_no_payout_that_two_others_confirm`, and the test of altered replies, which accepts no refusal any more.
+`validator_cannot_raise_the_height_of_a_confirmation` expected the refusal of a high height. It now checks what that refusal protected: the confirmation covers no later payment.
