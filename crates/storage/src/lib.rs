@@ -43,6 +43,7 @@ pub use files::{create_directory, replace_file};
 pub use history::keys::EXTENDED_INDEX_RULES_VERSION;
 pub use history::read_back::ReadBack;
 pub use history::receipt_groups::ReceiptGroup;
+pub use history::sealed::confirmations::{MAX_CONFIRMATION_DISTANCE, MAX_CONFIRMATION_GAP};
 pub use history::sealed::objects::{HistoryStoreConfig, HistoryStoreStatus, ObjectStore};
 pub use history::sealed::snapshots::SealedSnapshots;
 pub use history_reader::HistoryReader;

@@ -4,10 +4,8 @@
 //! but consensus does not bound the distance between them. So a caller first asks its other sources for blocks that
 //! exceed the limit, and stores them if none has better ones.
 
+pub use mesa_storage::MAX_CONFIRMATION_GAP;
 use mesa_storage::StoredBlock;
-
-/// The most consecutive blocks without a confirmation that are taken from the first source that sends them.
-pub const MAX_CONFIRMATION_GAP: usize = 1024;
 
 /// The last stored blocks that have no confirmation.
 #[derive(Default)]

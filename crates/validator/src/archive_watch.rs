@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use mesa_api::methods::{GetRawBlocks, GetStatus};
 use mesa_api::{RawBlock, ReadOptions};
 use mesa_client::Connection;
-use mesa_storage::{ChainStore, DataDirectory, ReadBack, ReadLevel};
+use mesa_storage::{ChainStore, DataDirectory, MAX_CONFIRMATION_DISTANCE, ReadBack, ReadLevel};
 use mesa_sync::{LocalChain, MAX_CONFIRMATION_GAP};
 use mesa_types::{Block, ChainId, ReceiptList, Slot};
 use parking_lot::Mutex;
@@ -18,9 +18,6 @@ use crate::Tuning;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-/// An archive must have a confirmation within this many heights above a block, if the validator has one. An archive whose
-/// sources include a correct one has gaps of at most about twice [`MAX_CONFIRMATION_GAP`].
-const MAX_CONFIRMATION_DISTANCE: u64 = 4 * MAX_CONFIRMATION_GAP as u64;
 /// The blocks per request in the search for a confirmation. A history has one per this many heights.
 const CONFIRMATION_PAGE_BLOCKS: u32 = 128;
 

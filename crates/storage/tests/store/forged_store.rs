@@ -137,31 +137,77 @@ fn a_repeated_segment_lists_no_record_twice() {
     }
 }
 
-#[test]
-#[should_panic(expected = "which the store cannot prove")]
-fn known_issue_a_validator_prunes_in_favor_of_a_store_without_confirmations() {
-    let (model, objects) = (ChainModel::new(10, 3).with_idle_blocks(5_000), MemoryObjects::new(0));
-    let config =
-        HistoryStoreConfig { page_bytes: 1 << 14, pack_bytes: 1 << 20, ..objects.build_config(1_200) };
-    // The writer's sources have stripped every confirmation.
-    let writer = SteppedNode::start_writer(&model, config.clone());
-    for executed in (1..=4_800).map(|height| model.get_block(height)) {
-        writer.stepped.store.confirm_block(executed.clone()).unwrap();
-        writer.stepped.finalize_block(&executed.block.get_id()).unwrap();
+fn build_idle_store_config(objects: &Arc<MemoryObjects>) -> HistoryStoreConfig {
+    HistoryStoreConfig { page_bytes: 1 << 14, pack_bytes: 1 << 20, ..objects.build_config(1_200) }
+}
+
+type HeightFilter = fn(u64) -> bool;
+
+/// Finalizes the blocks up to `last_height`, with confirmations only at the heights that `is_confirmed` selects.
+fn finalize_blocks(node: &SteppedNode, model: &ChainModel, last_height: u64, is_confirmed: HeightFilter) {
+    for height in node.stepped.store.get_position(ReadLevel::Confirmed).height + 1..=last_height {
+        let executed = model.get_block(height);
+        node.stepped.store.confirm_block(executed.clone()).unwrap();
+        let confirmation = model.build_confirmation(height).filter(|_| is_confirmed(height));
+        confirmation.iter().for_each(|confirmation| node.stepped.store.record_confirmation(confirmation));
+        node.stepped.finalize_block(&executed.block.get_id()).unwrap();
     }
-    writer.seal_and_merge();
+}
+
+fn start_pruning_validator(model: &ChainModel, objects: &Arc<MemoryObjects>, is_writer: bool) -> SteppedNode {
+    let store_config =
+        HistoryStoreConfig { is_writer, serves_reads: false, ..build_idle_store_config(objects) };
     let config = StoreConfig {
-        history_store: Some(HistoryStoreConfig { is_writer: false, serves_reads: false, ..config }),
+        history_store: Some(store_config),
         history_retention_blocks: Some(1_000),
-        snapshot_interval_blocks: 1_000,
+        snapshot_interval_blocks: 100,
+        index_memory_entries: 1 << 20,
         ..build_config()
     };
-    let validator = SteppedNode::start(&model, 0, config);
-    assert!(validator.finalize_to(&model, 4_800).stepped.store.read_confirmation_proof(5).unwrap().is_some());
-    let (_, pruned_height) = validator.prune_history();
+    SteppedNode::start(model, 0, config)
+}
 
+#[test]
+fn validators_keep_the_confirmations_that_the_store_lacks_until_a_writer_has_sealed_them() {
+    let (model, objects) = (ChainModel::new(10, 3).with_idle_blocks(5_000), MemoryObjects::new(0));
+    // The sources of this writer have stripped every confirmation.
+    let stripped = SteppedNode::start_writer(&model, build_idle_store_config(&objects));
+    let validator = start_pruning_validator(&model, &objects, false);
+    validator.finalize_to(&model, 4_800);
+    // At first, a later volume could still supply a confirmation.
+    for (last_height, expected) in [(3_600, (false, 0)), (4_800, (true, 0))] {
+        finalize_blocks(&stripped, &model, last_height, |_| false);
+        stripped.seal_and_merge();
+        assert_eq!(validator.prune_history(), expected);
+    }
+
+    let writer = start_pruning_validator(&model, &objects, true);
+    writer.finalize_to(&model, 4_800).stepped.run_sealing_with_retries(10).unwrap();
+    let (has_failed, pruned_height) = validator.prune_history();
+    assert!(!has_failed && pruned_height >= 500, "it has pruned up to {pruned_height}");
     let reader = SteppedNode::start_reader(&model, &objects, 4_800);
     reader.stepped.run_sealing().unwrap();
-    let proof = reader.stepped.store.read_confirmation_proof(5).unwrap();
-    assert!(pruned_height < 5 || proof.is_some(), "it has pruned block 5, which the store cannot prove");
+    for height in [5, pruned_height] {
+        assert!(reader.stepped.store.read_confirmation_proof(height).unwrap().is_some());
+    }
+}
+
+#[test]
+fn other_confirmations_than_the_stores_do_not_stop_the_pruning() {
+    let model = ChainModel::new(10, 3).with_idle_blocks(5_000);
+    // In the second case, the chain itself has none from height 6 to 4,500.
+    let cases: [[HeightFilter; 2]; 2] = [
+        [|height| height % 1_500 == 1, |height| height % 1_500 == 2],
+        [|height| height == 1, |height| height <= 5],
+    ];
+    for [is_sealed, is_own] in cases {
+        let objects = MemoryObjects::new(0);
+        let writer = SteppedNode::start_writer(&model, build_idle_store_config(&objects));
+        finalize_blocks(&writer, &model, 4_800, is_sealed);
+        writer.seal_and_merge();
+        let validator = start_pruning_validator(&model, &objects, false);
+        finalize_blocks(&validator, &model, 4_500, is_own);
+        let (has_failed, pruned_height) = validator.finalize_to(&model, 4_800).prune_history();
+        assert!(!has_failed && pruned_height >= 3_000, "it has pruned up to {pruned_height}");
+    }
 }

@@ -5,6 +5,7 @@
 mod blocks;
 mod catalog;
 mod concurrency;
+pub(crate) mod confirmations;
 mod gaps;
 mod index;
 mod links;

@@ -11,6 +11,7 @@ use mesa_types::Hash;
 use super::HistoryStore;
 use super::blocks::BlockReader;
 use super::catalog::Catalog;
+use super::confirmations::ConfirmationCheck;
 use super::scrub::ScrubProgress;
 use super::sealing::WrittenVolume;
 use super::tree::TreeCursor;
@@ -206,7 +207,7 @@ impl<'a> StoreVerifier<'a> {
         Ok(common_height)
     }
 
-    /// Returns whether it has verified a block.
+    /// Returns whether more blocks may be ready for a read-back.
     fn verify_expired_blocks(
         &mut self,
         catalog: &Catalog,
@@ -235,11 +236,12 @@ impl<'a> StoreVerifier<'a> {
         }
         // It has no fallback, so a writer repairs a damaged root while it still has the blocks.
         let mut reader = BlockReader::new(TreeCursor::open_sequential(&store.pages, segment.blocks), store);
-        let mut receipt_count = 0;
+        let (mut confirmations, mut receipt_count) = (ConfirmationCheck::new(store, shared, catalog), 0);
         for height in start..end {
             shared.stop.check_signal()?;
-            match self.verify_block(&mut reader, height) {
-                Ok(count) => receipt_count += count,
+            match self.verify_block(&mut reader, &mut confirmations, height) {
+                Ok(Some(count)) => receipt_count += count,
+                Ok(None) => return Ok(false),
                 Err(error) if error.is_damage() => {
                     self.state.damaged_height = Some(height);
                     shared.history.set_sealed_tip_height(height - 1);
@@ -276,11 +278,11 @@ impl<'a> StoreVerifier<'a> {
         }
         let Range { start, end } = intersect_ranges(&heights, &segment.heights);
         let mut reader = BlockReader::new(TreeCursor::open_sequential(&store.pages, segment.blocks), store);
-        let mut receipt_count = 0;
+        let (mut confirmations, mut receipt_count) = (ConfirmationCheck::new(store, shared, catalog), 0);
         for height in start..end {
             shared.stop.check_signal()?;
-            match self.verify_block(&mut reader, height) {
-                Ok(count) => receipt_count += count,
+            match self.verify_block(&mut reader, &mut confirmations, height) {
+                Ok(count) => receipt_count += count.unwrap_or(0),
                 Err(error) if error.is_damage() => match store.replace_blocks(shared, segment, height..end) {
                     // This node lacks the block too, which must not delay the repair of later volumes.
                     Err(StorageError::HistoryUnavailable { .. }) => {
@@ -300,13 +302,20 @@ impl<'a> StoreVerifier<'a> {
         Ok(true)
     }
 
-    /// Checks that the block is whole, and has the own result unless that is unreadable. Returns its receipt count.
-    fn verify_block(&self, reader: &mut BlockReader<'_>, height: u64) -> Result<usize> {
+    /// Checks that the block is whole, has the own result unless that is unreadable, and can be proven. Returns its receipt
+    /// count, or `None` if its proof needs a later volume.
+    fn verify_block(
+        &self,
+        reader: &mut BlockReader<'_>,
+        confirmations: &mut ConfirmationCheck<'_>,
+        height: u64,
+    ) -> Result<Option<usize>> {
         let stored = reader.read_block(height)?;
         let actual = stored.result.compute_hash();
         match self.shared.find_own_result_hash(height) {
             Some(expected) if expected != actual => Err(describe_other_chain(height, actual, expected)),
-            _ => Ok(stored.receipts.len()),
+            _ if stored.confirmation.is_none() && !confirmations.check_block(reader, height)? => Ok(None),
+            _ => Ok(Some(stored.receipts.len())),
         }
     }
 
