@@ -133,7 +133,7 @@ fn run_command(command: Command, output: OutputFormat) -> anyhow::Result<()> {
         Command::Evidence(arguments) => commands::evidence::run_command(arguments, output),
         Command::Validator(arguments) => commands::validator::run_command(arguments, output),
         Command::Archive(arguments) => commands::gateway::run_command(arguments, Role::Archive, output),
-        Command::StoreWorker => mesa_objects::run_worker(),
+        Command::StoreWorker => commands::validator::run_store_worker(),
         Command::Gateway(arguments) => commands::gateway::run_command(arguments, Role::Gateway, output),
         Command::Recover(arguments) => commands::recover::run_command(arguments, output),
         Command::Admin(arguments) => commands::admin::run_command(arguments, output),

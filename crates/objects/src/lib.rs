@@ -80,7 +80,7 @@ impl HistoryStoreOptions {
         let mut config = self.build_config(chain_id)?;
         if let Some(build_command) = COMMAND_BUILDER.get().filter(|_| !self.location.contains("://")) {
             let settings = (self.location.clone(), self.is_writer, chain_id);
-            config.objects = Arc::new(WorkerClient::new(*build_command, settings));
+            config.objects = Arc::new(WorkerClient::new(*build_command, settings)?);
         }
         Ok(config)
     }

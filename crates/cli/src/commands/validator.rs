@@ -73,6 +73,12 @@ pub fn run_node(output: OutputFormat, run: impl FnOnce() -> anyhow::Result<()>) 
     }
 }
 
+/// Runs `mesa store-worker`, which [`run_node`] starts.
+pub fn run_store_worker() -> anyhow::Result<()> {
+    restore_process_name();
+    mesa_objects::run_worker()
+}
+
 /// Returns a command that runs this very build, on Linux even after an upgrade has replaced its file.
 fn build_own_command() -> std::io::Result<Command> {
     let program = if cfg!(target_os = "linux") { "/proc/self/exe".into() } else { std::env::current_exe()? };
