@@ -178,11 +178,14 @@ fn load_earlier_ids(backend: &Backend) -> RpcResult<()> {
     backend.reference.load_earlier_ids(|height| {
         if !backend.store.has_local_block(height) && !prefetched.lock().contains_key(&height) {
             let heights = (1..=height).rev().take(PREFETCHED_BLOCK_COUNT);
-            let locations = Vec::from_iter(heights.map(|height| ReceiptLocation { height, index: 0 }));
-            backend.store.prefetch_blocks(&locations, |ReceiptLocation { height, .. }| {
-                let ids = read_executed_ids(backend, height);
-                prefetched.lock().insert(height, ids);
-            });
+            backend.store.prefetch_blocks(
+                heights,
+                |height| *height,
+                |height| {
+                    let ids = read_executed_ids(backend, height);
+                    prefetched.lock().insert(height, ids);
+                },
+            );
         }
         let ids = prefetched.lock().remove(&height);
         ids.unwrap_or_else(|| read_executed_ids(backend, height))

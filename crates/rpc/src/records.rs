@@ -220,8 +220,11 @@ impl Backend {
         let first_groups = Vec::from_iter(blocks.clone().map(|groups| groups[0]));
         for locations in [first_groups, blocks.flat_map(|groups| &groups[1..]).copied().collect()] {
             // The check itself reports an error.
-            self.store
-                .prefetch_blocks(&locations, |location| _ = self.run_receipt_check(location, |_| Ok(())));
+            self.store.prefetch_blocks(
+                locations,
+                |location| location.height,
+                |location| _ = self.run_receipt_check(location, |_| Ok(())),
+            );
         }
     }
 

@@ -234,15 +234,17 @@ impl ChainStore {
             || self.shared.read_linked_row(height, |_, _| Ok(())).is_ok()
     }
 
-    /// Calls `read` with each of `locations` whose block only the history store has, on that store's read threads.
-    pub fn prefetch_blocks(&self, locations: &[ReceiptLocation], read: impl Fn(ReceiptLocation) + Sync) {
+    /// Calls `read` with each of `items` whose height only the history store has, on that store's read threads.
+    pub fn prefetch_blocks<T: Copy + Sync>(
+        &self,
+        items: impl IntoIterator<Item = T>,
+        get_height: fn(&T) -> u64,
+        read: impl Fn(T) + Sync,
+    ) {
         if let Some(view) = self.shared.get_sealed_view() {
-            let is_remote = |location: &&ReceiptLocation| {
-                location.height < view.end_height && !self.has_local_block(location.height)
-            };
-            view.map_concurrently(&Vec::from_iter(locations.iter().filter(is_remote)), |location| {
-                read(**location)
-            });
+            let is_remote =
+                |item: &T| get_height(item) < view.end_height && !self.has_local_block(get_height(item));
+            view.map_concurrently(&Vec::from_iter(items.into_iter().filter(is_remote)), |item| read(*item));
         }
     }
 
