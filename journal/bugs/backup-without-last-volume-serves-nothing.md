@@ -14,6 +14,6 @@
 
 **What no fix covers, for blocks of earlier validator sets.** If no copy has the results from a block up to the next checkpoint, no hash leads from the chain to that block. A store with the genuine block and one with a block that retired keys have confirmed then look the same to a new gateway, so serving it would allow forgeries. Peers that shared every 256th checkpoint would shorten that range, but not close it.
 
-This entry first claimed that for every block, which a second reader refuted. A stored confirmation by the current set could anchor the link. That bug [is open](lost-blocks-hide-intact-ones.md).
+This entry first claimed that for every block, which a second reader refuted. A stored confirmation by the current set [now anchors the link](lost-blocks-hide-intact-ones.md).
 
 **Tests.** `a_backup_without_its_last_volumes_is_linked_at_a_lower_checkpoint`, `the_result_copies_or_a_trusted_result_link_the_last_blocks_of_a_backup`.

@@ -8,4 +8,4 @@ A model that read the manual listed them as possibly fixable. No code was change
 
 **An index that lacks postings whose sum is zero, or the records of a search,** has the same causes. An account's state has only its balance, which is equal with and without those postings, and the state has nothing at all about references or past fills. A counter of postings in each account would show the first case, but changes the rules and the state of every account. The samples remain the only check.
 
-**Second reading.** A model tester of storage accepted the third argument, and weakened the others. A gateway could wait for the store until `min_free_disk_bytes`, which nobody has tried. Merges, rebuilds and the store's index handle an id after it is recent, and the check covers only ids that someone queries. A payout without its state directory relies on the history's search, and not on a nonce.
+**Second reading.** A model tester of storage accepted the third argument, and weakened the others. A gateway can wait for the store while its disk has space, and [now does](gateway-prunes-ahead-of-the-store.md). Merges, rebuilds and the store's index handle an id after it is recent, and the check covers only ids that someone queries. A payout without its state directory relies on the history's search, and not on a nonce.

@@ -8,7 +8,7 @@
 
 **Fix.** Each read first derives the block's result hash from the next checkpoint, local block or entry of `trusted_results`, through the parent hashes of the stored results. The header and the receipt must yield it. Derived checkpoints are kept, and 16 MiB of hashes are cached.
 
-**Rejected.** The confirmation in a block's head costs no read, but retired keys can sign any. That of the current set [could serve](lost-blocks-hide-intact-ones.md). Reading only the blocks' heads takes up to 4,096 requests for one record, and 128 on average once every checkpoint is known. So writers also store the results as compact `results/` objects, and add those of the volumes of 0.4.0 in the background. The objects are only a hint: a reader falls back to the heads.
+**Rejected.** The confirmation in a block's head costs no read, but retired keys can sign any. That of the current set [serves below lost blocks](lost-blocks-hide-intact-ones.md). Reading only the blocks' heads takes up to 4,096 requests for one record, and 128 on average once every checkpoint is known. So writers also store the results as compact `results/` objects, and add those of the volumes of 0.4.0 in the background. The objects are only a hint: a reader falls back to the heads.
 
 **Cost.** 128 bytes per block in the store. The first read among 256 blocks takes one listing and up to 512 KiB, and 32 KiB later. A starting writer lists one prefix per 4,096 blocks. Where a block and its copy of the result are both lost, the blocks down to the previous checkpoint are unavailable too. Without checkpoints, one read links at most 262,144 blocks and then fails, and the next one continues.
 

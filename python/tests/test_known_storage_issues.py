@@ -287,15 +287,22 @@ def test_hung_store_does_not_prevent_the_restart_after_a_state_sync(network: Net
         subprocess.run(["fsfreeze", "--unfreeze", disk], check=True)
 
 
+def list_child_ids(node: Node) -> list[int]:
+    paths = Path(f"/proc/{node.process.pid}/task").glob("*/children")
+    return [int(child_id) for path in paths for child_id in read_process_file(path).split()]
+
+
 def test_writer_replaces_a_killed_store_worker(network: Network) -> None:
     [writer], store = network.create_validators(1), network.directory / "store"
     network.start_node(writer, *PRUNING_SETTINGS, format_store_setting(store))
     wait_until("the writer has sealed a volume", lambda: read_sealed_height(store))
-    paths = Path(f"/proc/{writer.process.pid}/task").glob("*/children")
-    [worker_id] = [int(child_id) for path in paths for child_id in read_process_file(path).split()]
+    [worker_id] = list_child_ids(writer)
     os.kill(worker_id, signal.SIGKILL)
     height = writer.wait_for_blocks(1)
     wait_until(f"height {height} is sealed", lambda: read_sealed_height(store) > height)
+    [worker_id] = list_child_ids(writer)
+    assert os.getpriority(os.PRIO_PROCESS, worker_id) == os.getpriority(os.PRIO_PROCESS, writer.process.pid)
+    assert Path(f"/proc/{worker_id}/comm").read_text() == Path(f"/proc/{writer.process.pid}/comm").read_text()
 
 
 def list_catalogs(store: Path) -> list[Path]:
@@ -382,3 +389,29 @@ def test_gateway_refuses_a_forged_record_of_the_store(network: Network) -> None:
     response = post_request(gateway.address, "getTransaction", id=payment["id"])
     assert response["error"]["data"]["name"] == "history_unavailable", response
     assert gateway.has_pruned(payment_height)
+
+
+def test_new_gateway_serves_the_blocks_below_a_lost_volume(network: Network) -> None:
+    [validator], store = network.create_validators(1), network.directory / "store"
+    network.start_node(validator, *PRUNING_SETTINGS, format_store_setting(store))
+    validator.wait_for_blocks(1)
+    payment = network.run_command(f"transfer --key=alice --to=bob --amount=7 --rpc={validator.address}")
+    # An idle history has a confirmation every 128 heights.
+    lost_height = validator.wait_for_blocks(1) + 300
+    wait_until("the validator has pruned", lambda: validator.has_pruned(lost_height + RETENTION_BLOCKS))
+    for path in store.glob("*/blocks/*"):
+        first_height, end_height, _ = map(int, path.name.split("-"))
+        if first_height <= lost_height < end_height <= first_height + RETENTION_BLOCKS // 4:
+            shutil.rmtree(path)
+    # Release 0.4.0 writes no copies of the results.
+    for path in list(store.glob("*/results/*/*")):
+        if int(path.name.split("-")[0]) <= lost_height:
+            path.unlink()
+    gateway = network.create_gateway()
+    network.start_node(gateway, format_store_setting(store, is_writer=False))
+    wait_until(
+        "the gateway serves the payment",
+        lambda: "result" in post_request(gateway.address, "getTransaction", id=payment["id"]),
+    )
+    assert network.run_command(f"transaction {payment['id']} --rpc={gateway.address}")
+    assert gateway.has_pruned(lost_height)

@@ -14,9 +14,9 @@ use mesa_api::{Commitment, Context, Response, SignedHeight, compute_height_diges
 use mesa_client::ClientError;
 use mesa_crypto::{Committee, SetHistory};
 use mesa_rpc::Unavailable;
-use mesa_storage::{ChainStore, ReadLevel};
+use mesa_storage::{ChainStore, ConfirmationVerifier, ReadLevel};
 use mesa_sync::LocalChain;
-use mesa_types::{BlockId, ChainId, Hash, SigningDomain, Slot, ValidatorId};
+use mesa_types::{BlockId, ChainId, Confirmation, Hash, SigningDomain, Slot, ValidatorId};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -314,6 +314,16 @@ impl Freshness {
             ReadLevel::Confirmed => self.record_confirmed_report(index, request_time),
         }
         true
+    }
+}
+
+impl ConfirmationVerifier for Freshness {
+    fn is_signed_by_current_set(&self, confirmation: &Confirmation) -> bool {
+        let (current, signing) = (self.get_committee(), self.sets.get_committee(confirmation.vote.slot));
+        // A change of the minimum fee or of an address retires no key.
+        let [current, signing] = [&current, &signing]
+            .map(|committee| committee.get_set().members.iter().map(|member| &member.info));
+        self.is_current() && signing.eq(current) && self.sets.verify_confirmation(confirmation).is_ok()
     }
 }
 

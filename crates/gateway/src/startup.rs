@@ -214,6 +214,8 @@ impl Startup<'_> {
                     .iter()
                     .map(|result| (result.height, result.result_hash))
                     .collect(),
+                // An ended chain has no current set, and its last one may have confirmed abandoned blocks.
+                confirmation_verifier: (!is_chain_ended).then(|| freshness.clone() as _),
                 ..store_config
             });
         let idle = ChainStore::open_idle(

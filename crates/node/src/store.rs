@@ -92,7 +92,7 @@ pub fn build_store_config(settings: &NodeSettings<'_>) -> StoreConfig {
 }
 
 /// Returns the settings of the history store, if there is one. A validator serves no read from it, so that no thread of a
-/// voting process waits for it. Any other node prunes regardless of it, unless that is a writer.
+/// voting process waits for it. Any other node reads no block back before it prunes, unless it is a writer.
 pub fn build_history_store_config(
     settings: &NodeSettings<'_>,
     is_validator: bool,

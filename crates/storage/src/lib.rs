@@ -44,7 +44,9 @@ pub use history::keys::EXTENDED_INDEX_RULES_VERSION;
 pub use history::read_back::ReadBack;
 pub use history::receipt_groups::ReceiptGroup;
 pub use history::sealed::confirmations::{MAX_CONFIRMATION_DISTANCE, MAX_CONFIRMATION_GAP};
-pub use history::sealed::objects::{HistoryStoreConfig, HistoryStoreStatus, ObjectStore};
+pub use history::sealed::objects::{
+    ConfirmationVerifier, HistoryStoreConfig, HistoryStoreStatus, ObjectStore,
+};
 pub use history::sealed::snapshots::SealedSnapshots;
 pub use history_reader::HistoryReader;
 pub use log::{BlockLog, LogReader, LogRecord, LogReplay, RecoveredLog, StoredSafetyState};

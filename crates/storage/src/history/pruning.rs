@@ -26,11 +26,11 @@ struct PruningPlan {
 }
 
 impl History {
-    /// Returns the lowest height that the retention or the older snapshot keeps. A restart from that snapshot needs the
-    /// blocks above it, and so does a peer that installs it.
+    /// Returns the lowest height that the retention, the older snapshot or a lagging history store keeps. A restart from that
+    /// snapshot needs the blocks above it, and so does a peer that installs it.
     fn find_first_kept_height(&self, finalized_height: u64) -> Result<u64> {
         let snapshot_height = self.context.directory.list_snapshot_heights()?.pop().unwrap_or(0);
-        Ok(self.get_first_retained_height(finalized_height).min(snapshot_height + 1))
+        self.keep_unserved_blocks(self.get_first_retained_height(finalized_height).min(snapshot_height + 1))
     }
 
     /// Whether the snapshot at `height` only keeps expired blocks: the log cannot be replayed from it to the one at

@@ -12,7 +12,7 @@ use super::History;
 use super::read_back::{ReadBack, ReadBackRound};
 use crate::error::Result;
 use crate::files::Metadata;
-use crate::{DataDirectory, StoreConfig};
+use crate::{DataDirectory, DiskSpace, StoreConfig};
 
 const PRUNED_HEIGHT_FILE: &str = "pruned-height";
 
@@ -31,6 +31,8 @@ pub(super) struct RetentionHeights {
     archive_tip: AtomicU64,
     /// The same for the history store.
     sealed_tip: AtomicU64,
+    /// On a node that only serves reads from the history store, the highest height that it serves from there.
+    served_tip: AtomicU64,
     /// The highest height that this node or a quorum has pruned.
     pruned: AtomicU64,
     /// Orders the writes of `PRUNED_HEIGHT_FILE`.
@@ -46,10 +48,12 @@ impl RetentionHeights {
                 result => result?.height,
             };
         let archive_tip_height = if config.prunes_only_archived { 0 } else { u64::MAX };
+        let only_serves_reads = config.history_store.as_ref().is_some_and(|store| !store.limits_pruning);
         Ok(Self {
             round: Mutex::default(),
             archive_tip: archive_tip_height.into(),
             sealed_tip: if config.prunes_only_sealed() { 0 } else { u64::MAX }.into(),
+            served_tip: if only_serves_reads { 0 } else { u64::MAX }.into(),
             pruned: pruned_height.into(),
             file_lock: Mutex::default(),
         })
@@ -108,6 +112,26 @@ impl History {
 
     pub(super) fn set_sealed_tip_height(&self, height: u64) {
         self.retention.sealed_tip.store(height, Ordering::Relaxed);
+    }
+
+    pub(super) fn set_served_tip_height(&self, height: u64) {
+        if self.retention.served_tip.swap(height, Ordering::Relaxed) < height {
+            self.request_maintenance();
+        }
+    }
+
+    /// Lowers `first_kept_height` to the first block that this node cannot serve from the history store. It does so only
+    /// while a quarter of the disk is spare, because a stopped writer must not fill the disk of every gateway.
+    pub(super) fn keep_unserved_blocks(&self, first_kept_height: u64) -> Result<u64> {
+        let first_unserved_height = self.retention.served_tip.load(Ordering::Relaxed).saturating_add(1);
+        if first_kept_height <= first_unserved_height {
+            return Ok(first_kept_height);
+        }
+        let directory = &self.context.directory;
+        let space = DiskSpace::measure(directory.get_path())?;
+        let lacks_space = space.is_below_reserve(self.config.min_free_disk_bytes, space.size_bytes / 4)
+            || directory.is_nearly_full()?;
+        Ok(if lacks_space { first_kept_height } else { first_unserved_height })
     }
 
     pub fn set_archived_heights(&self, mut read_backs: Vec<ReadBack>) {

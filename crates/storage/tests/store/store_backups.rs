@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use mesa_storage::*;
+use mesa_types::Confirmation;
 
 use crate::chain_model::*;
 use crate::history_store::SteppedNode;
@@ -177,11 +178,61 @@ fn a_writer_keeps_the_blocks_that_the_store_has_lost_over_five_seconds_before_th
     assert_eq!(writer.stepped.store.list_history_gaps(), []);
 }
 
-/// Release 0.4.0 writes no `results`. The model has one validator set, which has confirmed block 4,799.
+/// Its current set starts at this height.
+struct CurrentSet(u64);
+
+impl ConfirmationVerifier for CurrentSet {
+    fn is_signed_by_current_set(&self, confirmation: &Confirmation) -> bool {
+        confirmation.vote.slot.0 >= 3 + 2 * self.0
+    }
+}
+
+/// Returns a new reader at height 600 that has polled `objects`. It trusts the result at `trusted_height`.
+fn start_anchoring_reader(
+    model: &ChainModel,
+    objects: &Arc<MemoryObjects>,
+    trusted_height: u64,
+    current_set: CurrentSet,
+) -> SteppedNode {
+    let history_store = Some(HistoryStoreConfig {
+        trusted_results: vec![(trusted_height, model.get_block(trusted_height).result.compute_hash())],
+        confirmation_verifier: Some(Arc::new(current_set)),
+        ..HistoryStoreConfig::new(objects.clone())
+    });
+    let reader = SteppedNode::start(model, 600, StoreConfig { history_store, ..build_config() });
+    _ = reader.stepped.run_sealing();
+    reader
+}
+
 #[test]
-#[should_panic(expected = "the intact block 4799 is refused")]
-fn known_issue_lost_blocks_make_a_new_gateway_refuse_intact_ones() {
-    let (_, reader) = start_reader_of_incomplete_backup(&["blocks", "results"], &[]);
-    let error = reader.stepped.store.read_block(4_799).err();
-    assert!(error.is_none(), "the intact block 4799 is refused: {error:?}");
+fn a_confirmation_of_the_current_set_links_the_blocks_below_lost_ones() {
+    let (model, objects) = (ChainModel::new(10, 3).with_idle_blocks(600), MemoryObjects::new(0));
+    let config = HistoryStoreConfig { volume_index_entries: 1 << 20, ..objects.build_config(50) };
+    SteppedNode::start_writer(&model, config).finalize_to(&model, 550).stepped.run_sealing().unwrap();
+    // Release 0.4.0 writes no results.
+    objects.remove_objects("results").unwrap();
+    for first_height in [101, 301, 451, 501] {
+        let prefix = format!("blocks/{first_height:016}");
+        objects.0.lock().objects.retain(|name, _| !name.starts_with(&prefix));
+    }
+    // Blocks 300 and 450 have no confirmation, so no hash leads to them.
+    let cases: [(u64, u64, &[_]); 4] = [
+        (540, 0, &[1..=100, 151..=299, 351..=449]),
+        (400, 0, &[1..=100, 151..=299, 351..=400]),
+        (540, 200, &[151..=299, 351..=449]),
+        (540, 500, &[]),
+    ];
+    for (trusted_height, first_set_height, expected) in cases {
+        let reader = start_anchoring_reader(&model, &objects, trusted_height, CurrentSet(first_set_height));
+        let is_served = |height: &u64| {
+            let stored = reader.stepped.store.read_block(*height);
+            stored
+                .inspect(|stored| {
+                    assert_eq!(stored.as_ref().unwrap().result, model.get_block(*height).result)
+                })
+                .is_ok()
+        };
+        let expected = Vec::from_iter(expected.iter().cloned().flatten());
+        assert_eq!(Vec::from_iter((1..=550).filter(is_served)), expected);
+    }
 }

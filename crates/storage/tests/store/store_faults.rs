@@ -142,3 +142,23 @@ fn a_page_that_overlaps_a_pruning_is_read_from_the_store() {
     assert!(!store.has_local_block(60));
     assert!(actual.unwrap() == expected);
 }
+
+#[test]
+fn a_gateway_keeps_the_blocks_that_the_store_lacks_while_a_quarter_of_its_disk_is_spare() {
+    let (model, objects) = (ChainModel::new(110, 3), MemoryObjects::new(0));
+    let config = StoreConfig {
+        history_store: Some(HistoryStoreConfig::new(objects.clone())),
+        history_retention_blocks: Some(20),
+        snapshot_interval_blocks: 6,
+        ..build_config()
+    };
+    let (gateway, writer) =
+        (SteppedNode::start(&model, 0, config), SteppedNode::start_writer(&model, objects.build_config(5)));
+    assert_eq!(gateway.finalize_to(&model, 100).prune_history(), (false, 0));
+    writer.finalize_to(&model, 40).seal_and_merge();
+    assert_eq!(gateway.prune_history(), (false, 0));
+    assert!(!gateway.stepped.store.has_local_block(20));
+
+    gateway.disk.set_capacity(Some(gateway.disk.count_used_bytes() * 5 / 4));
+    assert!(matches!(gateway.prune_history(), (false, 60..)));
+}

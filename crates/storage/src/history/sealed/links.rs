@@ -1,7 +1,8 @@
 //! Links each block that a read takes from the store to a result hash that the node trusts.
 //!
 //! Whoever can write to the store can also replace its hashes. But each result covers its parent's, so the stored results
-//! lead from the next checkpoint or local block down to the only hash that the block may have.
+//! lead from the next checkpoint or local block down to the only hash that the block may have. Below lost results, they
+//! start at a confirmation ([`super::anchors`]).
 
 use std::ops::Range;
 use std::path::Path;
@@ -157,7 +158,10 @@ impl HistoryStore {
             return Ok(hash);
         }
         self.pages.check_reachable()?;
-        let anchor = self.find_anchor(shared, height, linked_height);
+        let anchor = match self.find_anchor(shared, height, linked_height) {
+            None => self.find_confirmed_anchor(catalog, height..linked_height + 1)?,
+            anchor => anchor,
+        };
         let mut anchor = anchor.ok_or_else(|| describe_unlinked(height, "no later result is trusted"))?;
         let first_height =
             compute_window(height, CHECKPOINT_INTERVAL).start.max(anchor.0.saturating_sub(MAX_LINKED_BLOCKS));
@@ -177,8 +181,14 @@ impl HistoryStore {
             if let Some((_, hash)) = hashes.iter().find(|(linked, _)| *linked == height) {
                 return Ok(*hash);
             }
-            result?;
             anchor = hashes[hashes.len() - 1];
+            match result {
+                // A block with another result is no loss, but shows that the store has another chain.
+                Err(error) if error.is_damage() && self.find_intact_head(catalog, anchor.0)?.is_none() => {
+                    anchor = self.find_confirmed_anchor(catalog, height..anchor.0)?.ok_or(error)?
+                }
+                result => result?,
+            }
         }
         match anchor {
             (anchor_height, hash) if anchor_height == height => Ok(hash),

@@ -2,6 +2,7 @@
 //!
 //! Only its own threads and clients' reads call the object store, and they hold no lock of the local history meanwhile.
 
+mod anchors;
 mod blocks;
 mod catalog;
 mod concurrency;

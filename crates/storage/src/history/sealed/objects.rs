@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use mesa_types::Hash;
+use mesa_types::{Confirmation, Hash};
 
 /// Immutable objects whose names have `/` as a separator. Each call blocks, for a bounded time.
 pub trait ObjectStore: Debug + Send + Sync {
@@ -19,6 +19,18 @@ pub trait ObjectStore: Debug + Send + Sync {
     fn list_names(&self, prefix: &str) -> io::Result<Vec<String>>;
     /// Removes the objects below `prefix`.
     fn remove_objects(&self, prefix: &str) -> io::Result<()>;
+}
+
+/// Decides which stored confirmations can link the blocks below lost ones.
+pub trait ConfirmationVerifier: Send + Sync {
+    /// Whether the validator set that is current now has signed `confirmation`. Retired keys could sign any.
+    fn is_signed_by_current_set(&self, confirmation: &Confirmation) -> bool;
+}
+
+impl Debug for dyn ConfirmationVerifier {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("ConfirmationVerifier")
+    }
 }
 
 /// How a [`crate::ChainStore`] uses a history store.
@@ -38,7 +50,10 @@ pub struct HistoryStoreConfig {
     pub is_chain_ended: bool,
     /// The operator's result hashes, by height. They link stored blocks that no checkpoint follows.
     pub trusted_results: Vec<(u64, Hash)>,
-    /// Whether a block is pruned only after it was read back from the store.
+    /// Without it, only a trusted result links the blocks below lost ones.
+    pub confirmation_verifier: Option<Arc<dyn ConfirmationVerifier>>,
+    /// Whether a block is pruned only after it was read back from the store. Otherwise it only waits for the store's
+    /// height, and only while the disk has space.
     pub limits_pruning: bool,
     /// A volume is sealed once this many blocks are finalized above the store.
     pub volume_blocks: u64,
@@ -76,6 +91,7 @@ impl HistoryStoreConfig {
             completes_history: false,
             is_chain_ended: false,
             trusted_results: Vec::new(),
+            confirmation_verifier: None,
             limits_pruning: false,
             volume_blocks: 16_384,
             volume_index_entries: 1 << 23,

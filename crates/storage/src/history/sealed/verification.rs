@@ -79,7 +79,10 @@ impl<'a> StoreVerifier<'a> {
         let config = store.get_config();
         let mut read_result = match config.limits_pruning {
             true => self.verify_expired_blocks(&catalog, linked_height, start_time),
-            false => Ok(false),
+            false => {
+                history.set_served_tip_height(linked_height);
+                Ok(false)
+            }
         };
         if config.is_writer && history.config.history_retention_blocks.is_none() {
             read_result = read_result.and_then(|_| self.scrub_blocks(&catalog, linked_height));
@@ -154,13 +157,19 @@ impl<'a> StoreVerifier<'a> {
         };
         // A backup can lack its last volumes. An error keeps the previous link, so only a higher one is of use.
         let previous_height = self.store.linked.lock().1;
+        let (mut linked_height, mut damaged_height) = (None, height);
         for (height, expected) in own_hashes.take_while(|(height, _)| *height > previous_height) {
             match self.compare_result_hash(catalog, height, expected) {
-                Err(error) if error.is_damage() => {}
-                result => return result.flatten(),
+                Err(error) if error.is_damage() => damaged_height = height,
+                result => {
+                    linked_height = Some(result.flatten()?);
+                    break;
+                }
             }
         }
-        Err(error)
+        let heights = linked_height.unwrap_or(previous_height) + 1..damaged_height;
+        let anchor = self.store.find_confirmed_anchor(catalog, heights)?;
+        anchor.map(|(height, _)| height).or(linked_height).ok_or(error)
     }
 
     /// Returns the linked height that the result at `height` gives. The outer error is that of the read at `height`.
