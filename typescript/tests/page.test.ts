@@ -126,6 +126,33 @@ test("the example page pays once across a reload and a killed gateway", async (c
   await foreignPage.getByText("allowed_origins lacks http://localhost:").waitFor();
 });
 
+test("the example page opens although the gateway has pruned an account's history", async (context) => {
+  const { origin, cluster, proxy, executablePath, bob } = await servePage(context);
+  await bob.sendPayment({ to: cluster.addresses.alice, asset: USD, amount: 300n });
+  cluster.killGateway(1);
+  proxy.filterReply = (reply, method) => {
+    if (
+      method === "getHistory" &&
+      (reply.result?.value as { items: unknown[] } | undefined)?.items.length === 0
+    ) {
+      const error = { code: 2005, message: "pruned", data: { name: "history_unavailable" } };
+      Object.assign(reply, { result: undefined, error });
+    }
+    return true;
+  };
+  const browser = await chromium.launch({ executablePath });
+  context.after(() => browser.close());
+  const page = await browser.newPage();
+  page.setDefaultTimeout(120_000);
+  await page.goto(origin);
+  await page.getByLabel("Key file").setInputFiles(cluster.getKeyPath("alice"));
+  await page.locator("#status", { hasText: /^(Ready|Error)/ }).waitFor();
+  assert.equal(await page.locator("#status").textContent(), "Ready.");
+  await page.locator("#balances", { hasText: "1000003.00 USD" }).waitFor();
+  await page.locator("tbody tr", { hasText: "credit3.00 USD" }).waitFor();
+  await page.locator("#history-warning", { hasText: "history_unavailable" }).waitFor();
+});
+
 test("the example page resolves a sent payment after its browser is killed", async (context) => {
   const { origin, cluster, proxy, executablePath, bob } = await servePage(context);
   /** Runs `use` on Alice's page, and then kills every process of the browser. */

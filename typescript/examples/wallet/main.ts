@@ -9,7 +9,7 @@ import {
   subscribeToAccounts,
   Wallet,
 } from "mesa-client";
-import type { Asset, Cursor, Outcome, SignedTransaction } from "mesa-client";
+import type { Asset, Cursor, Outcome, SignedTransaction, TransactionRecord } from "mesa-client";
 import { PaymentStore } from "./store.js";
 
 const HISTORY_LENGTH = 20;
@@ -48,7 +48,17 @@ function describeOutcome(outcome: Outcome): string {
   }
 }
 
+interface AccountHistory {
+  asset: number;
+  records: TransactionRecord[];
+  /** Why `records` may be incomplete, or empty. */
+  warning: string;
+  isLoading: boolean;
+  isOutdated: boolean;
+}
+
 class WalletPage {
+  readonly #histories = new Map<number, AccountHistory>();
   /** This tab shows the outcome of its own payment even if another tab has resolved the stored copy. */
   #ownTransaction?: SignedTransaction;
 
@@ -118,15 +128,37 @@ class WalletPage {
     });
   }
 
-  async showAccounts(): Promise<{ accountIds: number[]; cursor: Cursor }> {
-    const { client, id } = this.wallet;
-    const { accounts, cursor } = await client.getWallet(id);
-    const postings = await Promise.all(
-      accounts.map(async ({ id, asset }) =>
-        (await client.getHistory(id, { limit: HISTORY_LENGTH })).records.flatMap((record) =>
-          record.events.flatMap((event) =>
-            event.type !== "other" && event.account === id ? { record, event, asset } : [],
-          ),
+  /** A gateway may have pruned an idle account's records, so nothing else waits for this read. */
+  async #refreshHistory(id: number, asset: number): Promise<void> {
+    const history = this.#histories.get(id) ?? {
+      asset,
+      records: [],
+      warning: "",
+      isLoading: false,
+      isOutdated: true,
+    };
+    this.#histories.set(id, history);
+    history.isOutdated = true;
+    while (history.isOutdated && !history.isLoading) {
+      [history.isLoading, history.isOutdated] = [true, false];
+      try {
+        history.records = (await this.wallet.client.getHistory(id, { limit: HISTORY_LENGTH })).records;
+        history.warning = "";
+      } catch (error) {
+        history.warning = `The list may lack postings of account ${id}. ${String(error)}`;
+      }
+      history.isLoading = false;
+      this.#showHistories();
+    }
+  }
+
+  #showHistories(): void {
+    const histories = [...this.#histories];
+    setText("#history-warning", histories.flatMap(([, { warning }]) => warning || []).join(" "));
+    const postings = histories.map(([id, { asset, records }]) =>
+      records.flatMap((record) =>
+        record.events.flatMap((event) =>
+          event.type !== "other" && event.account === id ? { record, event, asset } : [],
         ),
       ),
     );
@@ -139,6 +171,11 @@ class WalletPage {
       return row;
     });
     getElement("tbody", HTMLElement).replaceChildren(...rows);
+  }
+
+  async showAccounts(): Promise<{ accountIds: number[]; cursor: Cursor }> {
+    const { accounts, cursor } = await this.wallet.client.getWallet(this.wallet.id);
+    for (const { id, asset } of accounts) this.#refreshHistory(id, asset).catch(showError);
     const balances = accounts.map(({ balance, asset }) =>
       createElement("li", this.#formatFunds(balance, asset)),
     );
