@@ -23,6 +23,12 @@ pub struct Comparison {
     pub has_invalid_signature: bool,
 }
 
+/// A comparison whose veto, if any, has been emitted.
+pub(crate) struct Verdict {
+    comparison: Comparison,
+    is_vetoed: bool,
+}
+
 /// The primary executor and the auditor, and the recipient of the guard's events.
 pub trait ExecutorPair {
     /// What both executors computed for one block.
@@ -217,13 +223,35 @@ impl<E: ExecutorPair> Arbiter<E> {
         Ok(true)
     }
 
-    /// Compares the results of a block. If they differ, no later block has run. This is the only path to an
-    /// `Executed` event with a new result.
-    pub fn resolve_outcome(&mut self, mut outcome: E::Outcome) -> Result<(), HaltReason> {
-        let comparison = E::compare_results(&outcome);
+    /// Compares the results of a block, and acts on the verdict. If they differ, no later block has run.
+    pub fn resolve_outcome(&mut self, outcome: E::Outcome) -> Result<(), HaltReason> {
+        let verdict = self.judge_outcome(&outcome);
+        self.apply_verdict(outcome, verdict)
+    }
+
+    /// Compares the results of a block, and vetoes it if they differ. It uses neither executor, so later blocks may be
+    /// running.
+    pub(crate) fn judge_outcome(&mut self, outcome: &E::Outcome) -> Verdict {
+        let comparison = E::compare_results(outcome);
+        let is_vetoed = self.runner.is_vetoed(&comparison);
+        if is_vetoed {
+            let auditor_result_hash = *comparison.auditor_result.as_ref().unwrap_or(&Hash::ZERO);
+            self.runner
+                .emit_event(GuardEvent::Veto { block_id: comparison.block.get_id(), auditor_result_hash });
+        }
+        Verdict { comparison, is_vetoed }
+    }
+
+    /// Acts on the `verdict` of `outcome`. After a veto, every later block must have been undone. This is the only path to
+    /// an `Executed` event with a new result.
+    pub(crate) fn apply_verdict(
+        &mut self,
+        mut outcome: E::Outcome,
+        verdict: Verdict,
+    ) -> Result<(), HaltReason> {
+        let Verdict { comparison, is_vetoed } = verdict;
         let (block_id, slot) = (comparison.block.get_id(), comparison.block.get_header().slot);
-        let (is_vetoed, has_invalid_signature) =
-            (self.runner.is_vetoed(&comparison), comparison.has_invalid_signature);
+        let has_invalid_signature = comparison.has_invalid_signature;
         if is_vetoed {
             outcome = self.break_tie(outcome, comparison)?;
         }
@@ -255,12 +283,10 @@ impl<E: ExecutorPair> Arbiter<E> {
         Ok(())
     }
 
-    /// Vetoes the block and re-runs it serially on the primary. Returns the agreed result.
+    /// Re-runs a vetoed block serially on the primary. Returns the agreed result.
     fn break_tie(&mut self, outcome: E::Outcome, comparison: Comparison) -> Result<E::Outcome, HaltReason> {
         let (Comparison { block, auditor_result, .. }, runner) = (comparison, &mut self.runner);
         let (slot, parent_id) = (block.get_header().slot, block.get_header().parent_id);
-        let auditor_result_hash = *auditor_result.as_ref().unwrap_or(&Hash::ZERO);
-        runner.emit_event(GuardEvent::Veto { block_id: block.get_id(), auditor_result_hash });
         let incident = runner.record_incident(&outcome);
         let reason = match auditor_result {
             Err(refusal) => format!("the auditor refused slot {slot}: {refusal}"),

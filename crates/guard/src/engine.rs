@@ -8,7 +8,7 @@ use mesa_types::state::{AccountProof, ProofQuery};
 use mesa_types::{Block, BlockId};
 use parking_lot::Mutex;
 
-use crate::decisions::{Arbiter, HaltReason};
+use crate::decisions::{Arbiter, HaltReason, Verdict};
 use crate::executors::{CONCURRENT_ENTRY_COUNT, Executors, Outcome, RunningBlock};
 use crate::interface::{AuditObserver, GuardEvent};
 use crate::runner::Runner;
@@ -121,8 +121,12 @@ impl Engine {
         self.arbiter.recheck_block(block_id)
     }
 
-    pub(crate) fn resolve_outcome(&mut self, outcome: Outcome) -> Result<(), HaltReason> {
-        self.arbiter.resolve_outcome(outcome)
+    pub(crate) fn judge_outcome(&mut self, outcome: &Outcome) -> Verdict {
+        self.arbiter.judge_outcome(outcome)
+    }
+
+    pub(crate) fn apply_verdict(&mut self, outcome: Outcome, verdict: Verdict) -> Result<(), HaltReason> {
+        self.arbiter.apply_verdict(outcome, verdict)
     }
 
     pub(crate) fn prove_account(&self, query: ProofQuery) -> Option<AccountProof> {

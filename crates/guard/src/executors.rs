@@ -62,12 +62,6 @@ pub(crate) struct AuditOutcome {
     pub(crate) execute_duration: Duration,
 }
 
-impl AuditOutcome {
-    fn get_result_hash(&self) -> Option<Hash> {
-        self.result.as_ref().ok().map(|audit| Hash(audit.result.result_hash))
-    }
-}
-
 /// What both executors computed for one block.
 pub(crate) struct Outcome {
     pub(crate) primary: PrimaryOutcome,
@@ -88,7 +82,7 @@ impl Outcome {
 
     /// Returns the auditor's result hash, or `ZERO` if it refused the block.
     pub(crate) fn get_auditor_hash(&self) -> Hash {
-        self.audit.get_result_hash().unwrap_or(Hash::ZERO)
+        self.audit.result.as_ref().map_or(Hash::ZERO, |audit| Hash(audit.result.result_hash))
     }
 
     pub(crate) fn is_agreed(&self) -> bool {
@@ -104,40 +98,41 @@ pub(crate) struct RunningBlock {
     submit_time: Instant,
     primary: Receiver<PrimaryOutcome>,
     audit: Receiver<AuditOutcome>,
-    received_audit: Option<AuditOutcome>,
+    outcome: Option<Outcome>,
 }
 
 impl RunningBlock {
     pub(crate) fn is_finished(&self) -> bool {
-        self.is_audited() && !self.primary.is_empty()
+        self.is_compared() || (!self.audit.is_empty() && !self.primary.is_empty())
     }
 
-    fn is_audited(&self) -> bool {
-        self.received_audit.is_some() || !self.audit.is_empty()
-    }
-
-    /// Returns the auditor's result hash, or `None` if it refused the block.
-    pub(crate) fn wait_for_auditor_hash(&mut self) -> Option<Hash> {
-        self.received_audit.get_or_insert_with(|| receive_audit(&self.audit)).get_result_hash()
+    pub(crate) fn is_compared(&self) -> bool {
+        self.outcome.is_some()
     }
 
     /// Makes `select` ready when the next executor finishes, or at once if both have.
     pub(crate) fn register_wait<'a>(&'a self, select: &mut Select<'a>) {
-        match self.is_audited() {
-            false => select.recv(&self.audit),
-            true => select.recv(&self.primary),
+        match self.audit.is_empty() {
+            true => select.recv(&self.audit),
+            false => select.recv(&self.primary),
         };
     }
 
-    pub(crate) fn wait_for_outcome(self) -> Outcome {
-        let audit = self.received_audit.unwrap_or_else(|| receive_audit(&self.audit));
+    /// Like [`Self::wait_for_outcome`], but keeps the outcome.
+    pub(crate) fn compare_results(&mut self) -> &Outcome {
+        let outcome = self.outcome.take().unwrap_or_else(|| self.receive_outcome());
+        self.outcome.insert(outcome)
+    }
+
+    pub(crate) fn wait_for_outcome(mut self) -> Outcome {
+        self.outcome.take().unwrap_or_else(|| self.receive_outcome())
+    }
+
+    fn receive_outcome(&self) -> Outcome {
+        let audit = self.audit.recv().expect("the auditor runs every queued block");
         let primary = self.primary.recv().expect("the primary runs every queued block");
         Outcome::new(primary, audit, self.submit_time)
     }
-}
-
-fn receive_audit(audit: &Receiver<AuditOutcome>) -> AuditOutcome {
-    audit.recv().expect("the auditor runs every queued block")
 }
 
 type Job = Box<dyn FnOnce() + Send>;
@@ -252,7 +247,7 @@ impl Executors {
             self.auditor_jobs.send(Box::new(run_auditor)).expect("the auditor's thread outlives its queue");
             self.primary_jobs.send(Box::new(run_primary)).expect("the primary's thread outlives its queue");
         }
-        RunningBlock { block, confirmed, submit_time, primary, audit, received_audit: None }
+        RunningBlock { block, confirmed, submit_time, primary, audit, outcome: None }
     }
 
     /// Queues a proof against the last queued block.

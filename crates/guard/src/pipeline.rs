@@ -41,10 +41,18 @@ pub(crate) enum Control {
     InjectFault(crate::fault::Fault),
 }
 
+type QueuedProofs = Vec<(ProofRequest, Receiver<Option<AccountProof>>)>;
+
+fn wait_for_proofs(proofs: QueuedProofs) -> Vec<(ProofRequest, Option<AccountProof>)> {
+    (proofs.into_iter())
+        .map(|(request, proof)| (request, proof.recv().expect("the primary builds every queued proof")))
+        .collect()
+}
+
 /// A running block, and the proofs against it.
 struct Stage {
     running: RunningBlock,
-    proofs: Vec<(ProofRequest, Receiver<Option<AccountProof>>)>,
+    proofs: QueuedProofs,
 }
 
 impl Stage {
@@ -53,10 +61,7 @@ impl Stage {
     }
 
     fn wait_for_outcome(self) -> (Outcome, Vec<(ProofRequest, Option<AccountProof>)>) {
-        let outcome = self.running.wait_for_outcome();
-        let proofs = (self.proofs.into_iter())
-            .map(|(request, proof)| (request, proof.recv().expect("the primary builds every queued proof")));
-        (outcome, proofs.collect())
+        (self.running.wait_for_outcome(), wait_for_proofs(self.proofs))
     }
 }
 
@@ -152,10 +157,14 @@ impl Pipeline {
         self.running.iter().position(|stage| stage.running.block.get_id() == confirmed.block_id)
     }
 
-    /// The oldest block waits for a deciding block that has not started only while `commands` may hold it.
-    fn can_finish_block(&self, commands: &Receiver<Command>) -> bool {
-        let index = self.find_deciding_index().or_else(|| commands.is_empty().then_some(0));
-        index.and_then(|index| self.running.get(index)).is_some_and(|stage| stage.running.is_finished())
+    /// The oldest block waits for a deciding block that has not started only while `commands` may hold it. It waits for
+    /// no descendant of a block whose results differ, because an executor may have panicked there.
+    fn can_finish_block(&mut self, commands: &Receiver<Command>) -> bool {
+        let deciding_index = self.find_deciding_index().or_else(|| commands.is_empty().then_some(0));
+        let finished = self.running.iter_mut().take_while(|stage| stage.running.is_finished());
+        (finished.enumerate()).any(|(index, stage)| {
+            Some(index) == deciding_index || !stage.running.compare_results().is_agreed()
+        })
     }
 
     fn has_capacity(&self) -> bool {
@@ -167,7 +176,7 @@ impl Pipeline {
     fn wait_for_input(&self, commands: &Receiver<Command>) {
         let mut select = Select::new();
         select.recv(commands);
-        if let Some(stage) = self.running.get(self.find_deciding_index().unwrap_or(0)) {
+        if let Some(stage) = self.running.iter().find(|stage| !stage.running.is_compared()) {
             stage.running.register_wait(&mut select);
         }
         select.ready();
@@ -277,11 +286,12 @@ impl Pipeline {
         true
     }
 
-    /// Whether the auditor reaches the confirmed result that replaces the oldest block's signature checks. That hash
-    /// covers the auditor's result for the oldest block, because the running blocks are a chain.
+    /// Whether both executors reach the confirmed result that replaces the oldest block's signature checks. That hash
+    /// covers the result of the oldest block, because the running blocks are a chain.
     fn reaches_confirmed_result(&mut self, confirmed: ConfirmedResult) -> bool {
         self.find_deciding_index().is_some_and(|index| {
-            self.running[index].running.wait_for_auditor_hash() == Some(confirmed.result_hash)
+            self.running.range_mut(..=index).all(|stage| stage.running.compare_results().is_agreed())
+                && self.running[index].running.compare_results().get_auditor_hash() == confirmed.result_hash
         })
     }
 
@@ -292,18 +302,21 @@ impl Pipeline {
         let oldest = &self.running.front().expect("commands wait only for a running block").running;
         let (block_id, confirmed) = (oldest.block.get_id(), oldest.confirmed);
         let is_reached = confirmed.is_some_and(|confirmed| self.reaches_confirmed_result(confirmed));
-        let (outcome, mut proofs) =
-            self.running.pop_front().expect("the oldest block is running").wait_for_outcome();
-        if is_reached && outcome.is_agreed() {
+        let Stage { running, proofs } = self.running.pop_front().expect("the oldest block is running");
+        let outcome = running.wait_for_outcome();
+        if is_reached {
             self.verifier.count_replayed_block();
         } else if confirmed.is_some() && !self.verifier.are_signatures_valid(&outcome.primary.executed.block)
         {
-            let submitted = SubmittedBlock::from(outcome);
+            let (submitted, proofs) = (SubmittedBlock::from(outcome), wait_for_proofs(proofs));
             self.requeue_running_blocks();
             self.engine.undo_descendants(submitted.block.get_header().parent_id);
             self.requeue_proofs(proofs);
             return self.requeue_block(submitted);
         }
+        // The veto precedes every wait for a later job, in which a wrong state can make an executor panic.
+        let verdict = self.engine.judge_outcome(&outcome);
+        let mut proofs = wait_for_proofs(proofs);
         // The auditor's result is either the agreed one, or the guard halts.
         if let Ok(audit) = &outcome.audit.result {
             self.divisions.record_block(block_id, audit.result.get_settings()[1].governance.as_deref());
@@ -318,7 +331,7 @@ impl Pipeline {
         if self.running.is_empty() {
             self.engine.apply_finalization();
         }
-        self.engine.run_operation(|engine| engine.resolve_outcome(outcome));
+        self.engine.run_operation(|engine| engine.apply_verdict(outcome, verdict));
         proofs.into_iter().for_each(|(request, proof)| (request.reply)(proof));
     }
 

@@ -1,6 +1,12 @@
 //! Starts the validator's long-running threads and collects the first fatal error.
 
+use std::time::Duration;
+
 use crossbeam_channel::{Receiver, Sender};
+
+/// An executor can panic because of a wrong result in an earlier block. Within this time the other executor finishes that
+/// block, and the veto is stored and sent.
+const ABORT_DELAY: Duration = Duration::from_secs(2);
 
 /// Starts the global pool on which both executors check signatures and hash.
 ///
@@ -12,10 +18,13 @@ pub fn start_worker_pool(core_count: usize) -> Result<(), rayon::ThreadPoolBuild
 
 /// Makes a panic in any thread or task abort the process. A release build does so anyway; others would unwind only that
 /// thread, and leave a validator running without it.
+///
+/// The thread first sleeps for `ABORT_DELAY` with its locks held, which the others cannot tell from a pause before the panic.
 pub fn install_panic_hook() {
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         print_panic(panic);
+        std::thread::sleep(ABORT_DELAY);
         std::process::abort();
     }));
 }

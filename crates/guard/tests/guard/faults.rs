@@ -12,6 +12,8 @@ use mesa_types::{
     TimeInForce,
 };
 
+use crate::division::append_noops;
+use crate::replay::build_logged;
 use crate::support::{TestGuard, append_block, append_random_block, assert_same_result, build_genesis};
 
 const LEDGER_FAULTS: [&str; 5] =
@@ -363,26 +365,42 @@ fn a_later_veto_of_the_same_slot_keeps_every_earlier_bundle() {
     }
 }
 
+/// A node's panic hook stops the thread that panicked, and ends the process later.
 #[test]
-#[should_panic(expected = "no veto preceded the panic")]
-fn known_issue_a_panic_in_a_later_block_precedes_the_veto() {
-    let (test, mut chain) = start_with_fault("lost-write");
-    let blocks = [(); 3].map(|()| append_target_block(&mut chain, PADDING_COUNT));
-    let wrong_id = blocks[0].block.get_id();
-    let (release_auditor, blocked_auditor) = crossbeam_channel::bounded::<()>(0);
-    // The auditor's thread pauses in the wrong block, and panics in its child.
-    let observe_audit: AuditObserver = Arc::new(move |_, block| {
-        assert!(block.get_id() == wrong_id && blocked_auditor.recv().is_err(), "injected panic");
-        Box::new(drop)
-    });
-    test.guard.set_audit_observer(observe_audit).unwrap();
-    let initial_count = test.guard.get_status().uncached_signature_count;
-    blocks.iter().for_each(|executed| test.guard.execute_block(executed.block.clone()).unwrap());
-    // The guard verifies the third block only after it has started the second.
-    let signature_count = 3 * blocks[0].block.get_entry_count() as u64;
-    while test.guard.get_status().uncached_signature_count < initial_count + signature_count {
-        std::thread::sleep(Duration::from_millis(1));
+fn the_veto_does_not_wait_for_an_executor_that_has_stopped_in_a_later_block() {
+    for is_replayed in [false, true] {
+        let (test, mut chain) = start_with_fault("transient-unhashed-code");
+        let blocks = [(); 3].map(|()| append_noops(&mut chain, 32, false));
+        let wrong_id = blocks[0].block.get_id();
+        let (release_wrong_block, wrong_block_gate) = crossbeam_channel::bounded::<()>(0);
+        let (release_later_blocks, later_block_gate) = crossbeam_channel::bounded::<()>(0);
+        let observe_audit: AuditObserver = Arc::new(move |_, block| {
+            let gate = if block.get_id() == wrong_id { &wrong_block_gate } else { &later_block_gate };
+            gate.recv().unwrap_err();
+            Box::new(drop)
+        });
+        test.guard.set_audit_observer(observe_audit).unwrap();
+        let initial_count = test.guard.get_status().uncached_signature_count;
+        for (index, executed) in blocks.iter().enumerate() {
+            match is_replayed && index < 2 {
+                true => test.guard.replay_block(executed.block.clone(), build_logged(&blocks[1])).unwrap(),
+                false => test.guard.execute_block(executed.block.clone()).unwrap(),
+            }
+        }
+        // The guard verifies the third block only after it has started the second.
+        let signature_count = if is_replayed { 32 } else { 3 * 32 };
+        while test.guard.get_status().uncached_signature_count < initial_count + signature_count {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        drop(release_wrong_block);
+        let event = test.receive_event();
+        drop(release_later_blocks);
+        assert!(
+            matches!(event, Some(GuardEvent::Veto { block_id, .. }) if block_id == wrong_id),
+            "event is {event:?} with is_replayed {is_replayed}, expected the veto"
+        );
+        let events = test.take_events();
+        let Some(GuardEvent::Executed(last)) = events.last() else { panic!("events are {events:?}") };
+        assert_same_result(last, &blocks[2]);
     }
-    drop(release_auditor);
-    assert!(matches!(test.receive_event(), Some(GuardEvent::Veto { .. })), "no veto preceded the panic");
 }

@@ -14,7 +14,7 @@ fn build_confirmed(executed: &ExecutedBlock, is_logged: bool) -> ConfirmedResult
     ConfirmedResult { block_id, height, result_hash: executed.result.compute_hash(), is_logged }
 }
 
-fn build_logged(executed: &ExecutedBlock) -> ConfirmedResult {
+pub fn build_logged(executed: &ExecutedBlock) -> ConfirmedResult {
     build_confirmed(executed, true)
 }
 

@@ -95,10 +95,10 @@ impl TestGuard {
         self.events.try_iter().collect()
     }
 
-    /// Waits for the next event. Returns `None` if the guard's thread has ended.
+    /// Waits for the next event. Returns `None` if none arrives within `TIMEOUT`.
     #[cfg(feature = "fault-injection")]
     pub fn receive_event(&self) -> Option<GuardEvent> {
-        self.events.recv().ok()
+        self.events.recv_timeout(TIMEOUT).ok()
     }
 
     pub fn execute_block(&self, expected: &ExecutedBlock) -> Vec<GuardEvent> {
