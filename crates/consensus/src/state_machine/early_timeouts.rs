@@ -78,7 +78,7 @@ impl Core {
     }
 
     /// W6: whether over 1/3 of stake has abandoned `window`, so that none of its later blocks can be confirmed in it.
-    fn is_abandoned_by_one_third(&self, window: Window) -> bool {
+    pub(super) fn is_abandoned_by_one_third(&self, window: Window) -> bool {
         let stakes = self.protocol.get_stakes(window);
         stakes.exceeds_one_third(stakes.sum_stake(self.peers.iter_abandoning(window)))
     }

@@ -19,6 +19,9 @@ const FIRST_CHANGE_RULES_VERSION: u8 = 3;
 /// C4 applies to this many windows below the signing limit.
 const SLOWDOWN_WINDOWS: u64 = 64;
 const WINDOWS_PER_DOUBLING: u64 = 2;
+/// The last windows below the signing limit always get the doubled timeout, because the network can make every leader
+/// appear silent, or limit every window to one confirmed block.
+const RESERVED_WINDOWS: u64 = 32;
 
 impl Core {
     /// Returns the network's parameters, with every set that this validator has adopted.
@@ -81,11 +84,27 @@ impl Core {
     /// C4: returns the timeout of `window` if it is shortly before the signing limit. No block could finalize a change
     /// once timeout certificates had reached that limit. A validator that only lags applies nothing.
     pub(super) fn compute_slowdown_timeout(&self, window: Window) -> Option<Duration> {
-        self.tree.get(self.state.highest_certificate.get_block_id())?;
-        let starts = self.iter_certifiable().map(|node| self.compute_chain_limit(node, None));
-        let distance = starts.fold(self.compute_signing_limit(), Window::min).checked_sub(window + 1)?;
+        let distance = self.count_remaining_windows(window)?;
         let index = SLOWDOWN_WINDOWS.min(self.protocol.min_delay_windows / 2).checked_sub(distance + 1)?;
         Some(self.protocol.window_timeout * (1 << (index / WINDOWS_PER_DOUBLING)))
+    }
+
+    /// C4: whether `window` keeps the timeout of W3, because it has a confirmation, or waiting cannot give it one.
+    pub(super) fn is_exempt_from_slowdown(&self, window: Window) -> bool {
+        let has_failed = || {
+            self.get_peer_status(self.predict_leader(window)).is_silent
+                || self.is_abandoned_by_one_third(window)
+        };
+        self.count_remaining_windows(window) >= Some(RESERVED_WINDOWS)
+            && (get_window(self.certificates.highest_confirmed_slot) >= window
+                || (self.config.uses_early_timeouts && has_failed()))
+    }
+
+    /// Returns the number of windows between `window` and the signing limit that C4 uses.
+    fn count_remaining_windows(&self, window: Window) -> Option<u64> {
+        self.tree.get(self.state.highest_certificate.get_block_id())?;
+        let starts = self.iter_certifiable().map(|node| self.compute_chain_limit(node, None));
+        starts.fold(self.compute_signing_limit(), Window::min).checked_sub(window + 1)
     }
 
     /// Iterates over the acked blocks whose certificate can appear at any time, and would set the signing limit.

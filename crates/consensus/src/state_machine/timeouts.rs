@@ -169,6 +169,7 @@ impl Core {
         let divisor = if is_forfeited { INTERRUPTED_TIMEOUT_DIVISOR } else { 1 };
         let expiry = self.timer.started_at + self.compute_timeout() / divisor;
         match self.compute_slowdown_timeout(window) {
+            Some(_) if self.is_exempt_from_slowdown(window) => expiry,
             Some(timeout) => expiry.max(self.timer.started_at + timeout),
             None => (self.check_early_timeout(window))
                 .or_else(|| self.compute_idle_expiry(self.compute_timeout()))

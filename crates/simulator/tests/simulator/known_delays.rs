@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use mesa_mempool::LaneFault;
 use mesa_simulator::{BehaviorKind, Fault, Scenario, Simulation, StallScope, from_millis};
+use rayon::prelude::*;
 
 use crate::byzantine_latency::RUN_DURATION_MS;
 use crate::censorship::{build_scenario, list_skipped_leaders};
@@ -66,27 +67,30 @@ fn a_wrong_veto_delays_no_confirmation_beyond_150_ms() {
     assert!(max < from_millis(150), "a wrong veto delays a confirmation by {max:.0?}, expected under 150 ms");
 }
 
+/// The first confirmation after the stall restores the substitutes (S5), which changes the current window's leader.
 #[test]
-#[should_panic(expected = "a dead leader stops confirmations for")]
-fn known_issue_a_dead_leader_repeats_a_stall_that_preceded_a_change() {
-    let mut simulation = Simulation::new(Scenario {
-        later_stakes: vec![vec![0, 1, 1, 1, 1]],
-        epoch_length_windows: 16,
-        transaction_interval: from_millis(500),
-        read_interval: from_millis(500),
-        ..Scenario::new(1, 4)
+fn a_stall_that_precedes_a_change_is_not_repeated() {
+    // The stall's duration, and a validator with the time of its crash.
+    let cases = [(400, Some((1, 400))), (100, None), (150, Some((2, 150)))];
+    cases.into_par_iter().for_each(|(stall_seconds, crash)| {
+        let mut simulation = Simulation::new(Scenario {
+            later_stakes: vec![vec![0, 1, 1, 1, 1]],
+            epoch_length_windows: 16,
+            transaction_interval: from_millis(500),
+            read_interval: from_millis(500),
+            ..Scenario::new(1, 4)
+        });
+        simulation.run_to_window(2).unwrap();
+        let duration = from_millis(1_000 * stall_seconds);
+        simulation.inject_fault(Fault::Stall(vec![0, 1, 2, 3], StallScope::Executor, duration)).unwrap();
+        let crash_delay = crash.map_or(duration, |(_, seconds)| from_millis(1_000 * seconds));
+        simulation.run_for(crash_delay).unwrap();
+        simulation.inject_fault(Fault::Kill(Vec::from_iter(crash.map(|(index, _)| index)))).unwrap();
+        simulation.run_for(duration - crash_delay + from_millis(5_000)).unwrap();
+        assert_eq!(
+            simulation.get_latest_set().number,
+            1,
+            "the change is not finalized 5 s after a stall of {stall_seconds} s with crash {crash:?}"
+        );
     });
-    simulation.run_to_window(2).unwrap();
-    let duration = from_millis(400_000);
-    simulation.inject_fault(Fault::Stall(vec![0, 1, 2, 3], StallScope::Executor, duration)).unwrap();
-    simulation.run_for(duration).unwrap();
-    simulation.inject_fault(Fault::Kill(vec![1])).unwrap();
-    let mut idle_seconds = 0;
-    while simulation.get_latest_set().number == 0 {
-        let block_count = simulation.list_confirmed_headers().len();
-        simulation.run_for(from_millis(1_000)).unwrap();
-        idle_seconds =
-            if simulation.list_confirmed_headers().len() > block_count { 0 } else { idle_seconds + 1 };
-        assert!(idle_seconds < 30, "a dead leader stops confirmations for {idle_seconds} s after the stall");
-    }
 }
