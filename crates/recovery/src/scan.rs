@@ -148,7 +148,8 @@ impl Scanner<'_> {
             SalvagedItem::Owner(validator) => self.source.owner = Some(validator),
             SalvagedItem::TruncatedLog { max_block_count } => {
                 self.source.incompleteness = Some("its last synced records are unreadable".into());
-                self.source.max_lost_block_count = Some(max_block_count);
+                self.source.max_lost_block_count =
+                    self.source.max_lost_block_count.max(Some(max_block_count));
             }
             SalvagedItem::MissingWatermark => {
                 self.source.incompleteness =
@@ -158,7 +159,8 @@ impl Scanner<'_> {
             SalvagedItem::IncompleteLog(reason) => self.source.incompleteness = Some(reason),
             SalvagedItem::SafetyState(bytes) => {
                 self.source.incompleteness = None;
-                SafetyState::decode(&bytes).map_or(Ok(()), |state| self.add_safety_state(&state))?
+                SafetyState::decode(&bytes).map_or(Ok(()), |state| self.add_safety_state(&state))?;
+                self.source.max_lost_block_count.take_if(|_| self.source.incompleteness.is_none());
             }
             SalvagedItem::Confirmation(confirmation) => self.add_confirmation(confirmation)?,
             SalvagedItem::DamagedBytes(bytes) => find_proposals(index.chain_id, bytes)

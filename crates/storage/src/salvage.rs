@@ -46,7 +46,8 @@ pub enum SalvagedItem<'a> {
     SafetyState(Bytes),
     /// The validator that owns the log.
     Owner(ValidatorId),
-    /// The log ends before its watermark, so it has lost its latest records. They had at most `max_block_count` blocks.
+    /// The log ends before its watermark, or a start has found that it may, so it can have lost its latest records. They
+    /// had at most `max_block_count` blocks.
     TruncatedLog { max_block_count: u64 },
     /// The log has no readable watermark, so it may have lost any number of its latest records.
     MissingWatermark,

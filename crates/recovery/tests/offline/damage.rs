@@ -166,6 +166,39 @@ fn a_truncated_log_is_used_only_explicitly() {
 }
 
 #[test]
+fn a_log_still_counts_as_truncated_after_a_start() {
+    let network = Network::new(4);
+    let chain = network.extend_chain(&[], 20);
+    let (source, older) = (network.write_truncated_source(&chain, 10), network.write_source(&chain[..12]));
+    drop(network.open_store(&source));
+    network.assert_loses(&[&source, &older], &chain[..12], "may lack the latest blocks");
+    let [first, second] = [1, 2].map(|id| network.bind_owner(network.write_source(&chain), id));
+    network.assert_recovers(&[&source, &first, &second], &chain);
+    // The validator has recovered.
+    network.append_to_log(&source, &chain[10..]);
+    network.assert_recovers(&[&source], &chain);
+}
+
+#[test]
+fn the_rows_that_a_start_has_cut_still_show_finalized_blocks() {
+    let network = Network::new(4);
+    let chain = network.extend_chain(&[], 20);
+    let source = network.write_source(&chain[..10]);
+    drop(network.write_history(&source, &chain[..3]));
+    let paths = [find_file(&source, "manifest"), find_file(&source, ".segment")];
+    let contents = paths.each_ref().map(|path| std::fs::read(path).unwrap());
+    network.append_to_log(&source, &chain[10..]);
+    let mut finalized = chain.clone();
+    finalized.iter_mut().for_each(|block| block.confirmation = None);
+    drop(network.write_history(&source, &finalized));
+    // The rows above height 3 are not durable, and the log has lost its end.
+    paths.iter().zip(contents).for_each(|(path, bytes)| std::fs::write(path, bytes).unwrap());
+    drop(network.open_store(&source));
+    let expected = format!("shows that slot {} was certified", chain[19].get_header().slot);
+    network.assert_loses(&[&source], &chain[..10], &expected);
+}
+
+#[test]
 fn a_log_that_has_lost_its_last_signer_state_counts_as_truncated_despite_a_later_record() {
     let network = Network::new(4);
     let chain = network.append_block(&network.extend_chain(&[], 10), true, |_| ());

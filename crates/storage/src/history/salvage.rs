@@ -10,12 +10,12 @@ use super::block_file::{BlockMetadata, DATA_FILE};
 use super::derivation::{MAX_DEPENDENCY_DISTANCE, build_empty_receipts, compute_empty_result};
 use super::manifest::{MANIFEST_FILE, Manifest};
 use super::row::{ROW_BYTES, ROWS_FILE, Row};
-use crate::DataDirectory;
 use crate::direct_io::DirectReader;
 use crate::error::{Result, StorageError};
 use crate::files::{self, Metadata};
 use crate::log::RecordLocation;
 use crate::salvage::{Content, SalvagedItem, Visitor, skip_damage};
+use crate::{ChainPosition, DataDirectory};
 
 const READ_AHEAD_BYTES: usize = 1 << 20;
 const CUT_ROWS_SUFFIX: &str = ".cut-rows";
@@ -87,6 +87,9 @@ pub(crate) fn salvage_history<E: From<StorageError>>(
     let names = skip_damage(files::list_names(&log_path))?.unwrap_or_default();
     for name in names.iter().filter(|name| name.ends_with(CUT_ROWS_SUFFIX)) {
         for summary in skip_damage(Vec::<RowSummary>::read_file(&log_path.join(name)))?.unwrap_or_default() {
+            let header @ BlockHeader { slot, height, timestamp_ms, .. } = summary.header;
+            let block_id = header.compute_id(&chain_id);
+            visit(SalvagedItem::Row(ChainPosition { slot, height, block_id, timestamp_ms }))?;
             summary.visit_items(&log_path, None, None, visit)?;
         }
     }

@@ -30,6 +30,8 @@ use crate::history::History;
 use crate::{DataDirectory, DiskSpace};
 
 const WATERMARK_FILE: &str = "watermark";
+/// The reason of a [`StoredSafetyState::Lost`] that no damage has caused. A disaster recovery reads it from stored logs.
+const NO_LOG_REASON: &str = "the data directory has no block log";
 pub(crate) const SEGMENT_BYTES: u64 = 128 << 20;
 /// Pruning deletes whole segments, so they are shorter on a small file system.
 const MIN_SEGMENTS_PER_DISK: u64 = 16;
@@ -222,7 +224,7 @@ impl BlockLog {
                 (ActiveSegment::resume(&path, name, header, length, &mut buffer)?, safety_state.clone())
             }
             (damage, _, stored_state) => {
-                let reason = damage.unwrap_or("the data directory has no block log").to_owned();
+                let reason = damage.unwrap_or(NO_LOG_REASON).to_owned();
                 let state = match stored_state {
                     Some(state) if keeps_latest_state && scan.is_safety_state_latest() => {
                         tracing::warn!(reason, "the log is damaged and continues in a new segment");

@@ -11,7 +11,7 @@ use super::format::{
     decode_frame, decode_record,
 };
 use super::packing::unpack_records;
-use super::{LogRecord, StoredSafetyState, WATERMARK_FILE};
+use super::{LogRecord, NO_LOG_REASON, StoredSafetyState, WATERMARK_FILE};
 use crate::DirectoryOwner;
 use crate::direct_io::DirectReader;
 use crate::error::{Result, StorageError};
@@ -138,16 +138,23 @@ fn visit_gap<E>(bytes: &[u8], visit: Visitor<'_, E>) -> Result<(), E> {
 }
 
 fn visit_record<E>(record: DecodedRecord, end: Option<(&Path, u64)>, visit: Visitor<'_, E>) -> Result<(), E> {
-    visit(match record {
+    let item = match record {
         DecodedRecord::Safety(StoredSafetyState::Intact(bytes)) => SalvagedItem::SafetyState(bytes),
-        DecodedRecord::Safety(StoredSafetyState::Lost { reason }) => SalvagedItem::IncompleteLog(reason),
+        DecodedRecord::Safety(StoredSafetyState::Lost { reason }) => {
+            // The start that found the damage has replaced the watermark, which showed where the log had ended.
+            if reason != NO_LOG_REASON {
+                visit(SalvagedItem::TruncatedLog { max_block_count: u64::MAX })?;
+            }
+            SalvagedItem::IncompleteLog(reason)
+        }
         DecodedRecord::Safety(StoredSafetyState::Genesis) => return Ok(()),
         DecodedRecord::Chain(record) => match *record {
             LogRecord::Proposal { bytes, .. } => SalvagedItem::Proposal { bytes, end },
             LogRecord::Confirmation { confirmation, .. } => SalvagedItem::Confirmation(confirmation),
             _ => return Ok(()),
         },
-    })
+    };
+    visit(item)
 }
 
 /// Finds the groups by the magic number of their Zstandard frames, so a damaged index loses none.
