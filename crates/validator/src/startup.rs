@@ -107,7 +107,7 @@ fn run_until_failure(config: &Config) -> anyhow::Result<()> {
     let (store, inbox) = (startup.store.clone(), startup.inbox.clone());
     let (membership, health) = (node.membership.clone(), node.health.clone());
     supervisor.spawn_thread("membership", move || {
-        membership.follow_sets(discovery, &set_server, &store, &inbox, &health)
+        membership.follow_sets(discovery, &set_server, &store, &inbox, &health, trusted_set)
     })?;
     let approval =
         RulesApproval { data_directory: config.data_directory.clone(), inbox: startup.inbox.clone() };

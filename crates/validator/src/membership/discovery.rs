@@ -40,6 +40,8 @@ struct Reply {
     confirmation: Option<Confirmation>,
 }
 
+type QueryResult = std::io::Result<(PublicKey, Reply)>;
+
 /// Answers queries.
 #[derive(Clone)]
 pub(crate) struct SetServer {
@@ -86,6 +88,8 @@ impl SetServer {
 pub(crate) struct Round {
     /// Unverified confirmations, each with the member of the latest set whose address sent it.
     pub confirmations: Vec<(ValidatorId, Confirmation)>,
+    /// The same from every peer, each with the authenticated key of its sender.
+    pub confirmations_by_key: Vec<(PublicKey, Confirmation)>,
     errors: Vec<String>,
 }
 
@@ -153,10 +157,12 @@ impl Discovery {
         loop {
             let (mut round, mut has_new_set) = (Round::default(), false);
             for (address, member, reply) in self.query_peers(sets, sets.get_latest().get_set().number + 1) {
-                let Ok(reply) = reply.map_err(|error| round.errors.push(format!("{address}: {error}")))
+                let Ok((key, reply)) =
+                    reply.map_err(|error| round.errors.push(format!("{address}: {error}")))
                 else {
                     continue;
                 };
+                round.confirmations_by_key.extend(Some(key).zip(reply.confirmation.clone()));
                 round.confirmations.extend(member.zip(reply.confirmation));
                 let adopt_proof = |proof| adopt_set(proof).map(|is_new| has_new_set |= is_new);
                 match reply.proofs.into_iter().try_for_each(adopt_proof) {
@@ -243,22 +249,22 @@ impl Discovery {
         targets
     }
 
-    /// Returns each queried address with the member that has it, if any, and its reply.
+    /// Returns each queried address with the member that has it, if any, and its key and reply.
     fn query_peers(
         &self,
         sets: &SetHistory,
         first_number: u32,
-    ) -> Vec<(String, Option<ValidatorId>, std::io::Result<Reply>)> {
+    ) -> Vec<(String, Option<ValidatorId>, QueryResult)> {
         self.runtime.block_on(join_all(self.choose_targets(sets).into_iter().map(
             async |(address, member)| {
-                let reply = query_proofs(&address, first_number).await.map(|(_, reply)| reply);
+                let reply = query_proofs(&address, first_number).await;
                 (address, member, reply)
             },
         )))
     }
 }
 
-async fn query_proofs(address: &str, first_number: u32) -> std::io::Result<(PublicKey, Reply)> {
+async fn query_proofs(address: &str, first_number: u32) -> QueryResult {
     let (key, bytes) = mesa_network::query_peer(address, first_number.into(), QUERY_TIMEOUT).await?;
     Ok((key, borsh::from_slice(&bytes)?))
 }

@@ -1,5 +1,6 @@
 //! Follows the validator set: stores its proofs, switches the peers, and ends the process of a removed validator.
 
+mod abandoned_set;
 mod discovery;
 mod peers;
 mod trusted_set;
@@ -14,13 +15,15 @@ use mesa_consensus::{Input, RecoveryPhase};
 use mesa_crypto::Committee;
 pub(crate) use mesa_node::trusted_set::{discard_unscheduled_sets, is_unscheduled, wait_for_trusted_set};
 use mesa_storage::{ChainStore, ReadLevel};
-use mesa_types::{Confirmation, SetProof, Slot, ValidatorId, ValidatorSet};
+use mesa_types::{Confirmation, Hash, SetProof, Slot, ValidatorId, ValidatorSet};
 use parking_lot::Mutex;
 
+use self::abandoned_set::{is_provisional, list_contradicting_members};
 pub(crate) use self::discovery::{Discovery, SetServer};
 pub(crate) use self::peers::{FormerPeers, build_peer_table, list_members};
 pub use self::trusted_set::fetch_latest_set_hash;
 pub(crate) use self::trusted_set::{require_trusted_set, update_trusted_set};
+use crate::RestartRequired;
 use crate::evidence::EvidenceStore;
 use crate::health::Health;
 use crate::identity::Identity;
@@ -132,6 +135,7 @@ impl Membership {
         store: &ChainStore,
         inbox: &Inbox,
         health: &Health,
+        trusted_set: Option<Hash>,
     ) -> anyhow::Result<()> {
         let window_timeout = Duration::from_millis(self.identity.genesis.window_timeout_ms);
         let (mut last_slot, mut progress_time) = (Slot(0), Instant::now());
@@ -139,10 +143,13 @@ impl Membership {
         let mut announcement_time = Instant::now();
         let mut neighbor_check = NeighborCheck::new(self.identity.genesis.validators.len());
         let (mut releasing_members, mut is_wait_logged) = (BTreeSet::new(), false);
+        let mut contradicting_members = BTreeSet::new();
         loop {
-            let set_number = self.identity.sets.get_latest().get_set().number;
+            let latest = self.identity.sets.get_latest();
+            let set_number = latest.get_set().number;
             if std::mem::replace(&mut checked_number, set_number) != set_number {
                 releasing_members.clear();
+                contradicting_members.clear();
                 if let Err(error) = evidence.rename_former_proofs(&self.identity.sets) {
                     tracing::warn!(%error, "cannot rename a proof against a former validator");
                 }
@@ -181,6 +188,13 @@ impl Membership {
             if self.identity.sets.get_latest().get_set().number != set_number {
                 continue;
             }
+            if is_provisional(store, &latest, trusted_set) {
+                contradicting_members
+                    .extend(list_contradicting_members(&latest, &round.confirmations_by_key));
+                if holds_over_one_third(&latest, contradicting_members.iter().copied()) {
+                    return self.discard_set(set_number);
+                }
+            }
             let releases =
                 round.confirmations.into_iter().filter(|(_, confirmation)| self.is_release(confirmation));
             releasing_members.extend(releases.map(|(member, _)| member));
@@ -189,6 +203,14 @@ impl Membership {
                 tracing::info!("removed; serving history until over 1/3 of the new stake has all of it");
             }
         }
+    }
+
+    /// Deletes the stored proofs from set `number` on, and fails with [`RestartRequired`].
+    fn discard_set(&self, number: u32) -> anyhow::Result<()> {
+        let _guard = self.former_peers.lock();
+        let proofs = self.identity.sets.copy_prefix(number - 1).list_proofs(1);
+        mesa_storage::write_set_proofs(&self.data_directory, &proofs)?;
+        Err(RestartRequired::UnscheduledSet { number }.into())
     }
 
     /// Fails if over 1/3 of the stake, and so an honest validator, is connected to another process with our key. A start

@@ -397,8 +397,7 @@ fn a_new_archive_takes_no_proof_of_a_set_that_its_blocks_have_not_scheduled() {
 
 /// Validator 2 has missed the restart, and validator 1 starts on an empty directory.
 #[test]
-#[should_panic(expected = "the abandoned set stalls the validator")]
-fn known_issue_a_validator_that_catches_up_takes_the_proof_of_an_abandoned_set() {
+fn a_validator_that_catches_up_drops_an_abandoned_set_that_its_members_contradict() {
     let tuning =
         Tuning { history_retention_blocks: Some(100), prunes_without_archive: true, ..build_tuning() };
     let mut network = start_with_dominant_validator(3, tuning);
@@ -434,12 +433,11 @@ fn known_issue_a_validator_that_catches_up_takes_the_proof_of_an_abandoned_set()
     child.kill().and_then(|()| child.wait()).unwrap();
     result.unwrap();
 
+    assert!(has_proof(1), "validator 1 has not taken the proof of the abandoned set");
     network.cluster.kill_validator(2).unwrap();
     [0, 1].into_iter().for_each(|index| network.cluster.restart_validator(index).unwrap());
-    network.cluster.wait_until_status(1, |status| status.node.network.connected_peer_count > 0).unwrap();
-    (0..8).for_each(|_| network.wait_for_blocks(0, 100));
-    let slot = network.cluster.wait_until_status(1, |_| true).unwrap().confirmed_slot;
-    assert!(slot > start_slot || !has_proof(1), "the abandoned set stalls the validator");
+    network.cluster.wait_until_status(1, |status| status.confirmed_slot > start_slot).unwrap();
+    assert!(!has_proof(1), "validator 1 keeps the proof of the abandoned set");
 }
 
 #[test]
