@@ -25,5 +25,11 @@ With a wrong set the chain may never get that far, so a stalled validator also d
 
 **Tests.** `the_proof_of_an_abandoned_set_is_dropped`, `consensus_ignores_the_proof_of_an_abandoned_set_from_a_peer`, `a_plan_abandons_the_certificates_of_an_unknown_validator_set`, `apply_drops_an_abandoned_set_whose_proof_is_below_the_plan`.
 
-**Still open.** A validator that catches up can take the proof before its finalized state contradicts it, and then verifies no block from the set's start on: `known_issue_a_validator_that_catches_up_takes_the_proof_of_an_abandoned_set`.
-The evidence against the proof would be a later confirmation by the preceding set. That is exactly what the retired keys of a real change can forge, so acting on it would let them take a stored set from any lagging validator. Asking 1/3 of the new set's stake instead is safe, but needs a new query, and fails if the abandoned set's members never ran. Neither was built.
+**A validator that catches up** could take the proof before its finalized state contradicted it, and then verified no block from the set's start on.
+A later confirmation by the preceding set is no evidence, because the retired keys of a real change can forge it. Members with over 1/3 of the new set's stake include an honest one, so a stalled validator now drops its latest set once that many report a finalized chain that has passed the set's start with other signers. It keeps `trusted_set`, and any set that its finalized state has scheduled.
+This entry had expected that to need a new query. But the reply to a query for proofs already has the sender's confirmation and an authenticated key, also from 0.4.0.
+
+While the outdated peer runs, the validator can take the proof again after its restart, and then drops it again.
+If the abandoned set's members never ran, no fix exists: the validator has the same inputs as after a real change whose members are unreachable, and whose retired keys have leaked.
+
+Tests: `a_validator_that_catches_up_drops_an_abandoned_set_that_its_members_contradict` and `only_a_member_with_another_sets_confirmation_beyond_the_start_contradicts_a_set`.
