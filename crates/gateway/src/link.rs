@@ -13,7 +13,8 @@ use crate::endpoint::Endpoint;
 
 const REQUEST_CAPACITY: usize = 64;
 const EVENT_CAPACITY: usize = 64;
-const RECONNECT_DELAY: Duration = Duration::from_millis(500);
+/// The minimum time between the starts of two connections of a link.
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The index of a link, with its message, or with `None` if its connection has ended.
 pub(crate) type LinkEvent = (usize, Option<FeedMessage>);
@@ -56,6 +57,7 @@ pub(crate) fn start_verified_links<'a>(
         let ((link, mut requests), events, address) = (Link::new(), sender.clone(), address.to_owned());
         runtime.spawn(async move {
             while let Some(request) = requests.recv().await {
+                let start_time = tokio::time::Instant::now();
                 let Err(error) = run_connection(
                     (&address, validator),
                     request,
@@ -69,7 +71,7 @@ pub(crate) fn start_verified_links<'a>(
                     "a feed connection has ended: {error:#}"
                 );
                 events.send((index, None)).await.ok();
-                tokio::time::sleep(RECONNECT_DELAY).await;
+                tokio::time::sleep_until(start_time + RECONNECT_INTERVAL).await;
             }
         });
         link
@@ -94,11 +96,7 @@ async fn run_connection(
     (index, events): (usize, &mpsc::Sender<LinkEvent>),
     idle_timeout: Duration,
 ) -> anyhow::Result<std::convert::Infallible> {
-    let (mut writer, mut reader) = mesa_client::connect_websocket(&build_feed_url(address)).await?.split();
-    // The feed is opened first, so it ends if another node takes the address before this check.
-    if validator.is_some() {
-        Endpoint::new(address, validator).run_request(|_| async { Ok(()) }).await?;
-    }
+    let (mut writer, reader) = mesa_client::connect_websocket(&build_feed_url(address)).await?.split();
     let write_requests = async {
         let mut request = first_request;
         loop {
@@ -107,6 +105,15 @@ async fn run_connection(
         }
     };
     let read_messages = async {
+        let mut reader = std::pin::pin!(reader.peekable());
+        // The feed is opened first, so it ends if another node takes the address before this check. Only the delivery of
+        // the first reply waits for the check, whose round trips can outlast the feed's token.
+        if validator.is_some() {
+            let mut endpoint = Endpoint::new(address, validator);
+            let receive_reply =
+                async { Ok(tokio::time::timeout(idle_timeout, reader.as_mut().peek()).await.map(drop)?) };
+            tokio::try_join!(endpoint.run_request(|_| async { Ok(()) }), receive_reply)?;
+        }
         loop {
             let message =
                 tokio::time::timeout(idle_timeout, reader.next()).await?.context("the node closed it")??;
@@ -119,5 +126,29 @@ async fn run_connection(
     tokio::select! {
         result = write_requests => result,
         result = read_messages => result,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_request_does_not_wait_for_the_check_of_the_validator_but_its_reply_does() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let target = (address.as_str(), Some((ChainId([0; 32]), ValidatorId(0))));
+        let (links, mut events) =
+            start_verified_links([target].into_iter(), Duration::from_secs(600), &Handle::current());
+        links[0].send_request(FeedRequest::Sample);
+        let mut feed = tokio_tungstenite::accept_async(listener.accept().await.unwrap().0).await.unwrap();
+        // The connection of the check gets no answer.
+        let request = feed.next().await.unwrap().expect("the link sends its request before the check ends");
+        assert_eq!(request.into_data(), encode_message(&FeedRequest::Sample));
+        _ = feed.send(encode_message(&FeedMessage::Unsubscribed).into()).await;
+        drop(listener);
+        assert!(matches!(events.recv().await, Some((0, None))));
     }
 }

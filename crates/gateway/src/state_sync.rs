@@ -30,12 +30,14 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const LAG_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The engine awaits fewer replies from one peer, so older requests have timed out.
 const MAX_OPEN_REQUESTS: usize = 16;
+/// After a reply, a link opens this many connections for its next one. A short token can expire before any reply.
+const MAX_RECONNECT_COUNT: u32 = 3;
 
 /// A link that repeats its open requests if a working connection ends, as it does when its token expires.
 struct SyncLink {
     link: Link,
     open_requests: VecDeque<Request>,
-    has_connection_replied: bool,
+    remaining_reconnect_count: u32,
 }
 
 impl SyncLink {
@@ -50,10 +52,11 @@ impl SyncLink {
         match message {
             Some(FeedMessage::Sync(reply)) => {
                 self.open_requests.retain(|request| request.id != reply.id);
-                self.has_connection_replied = true;
+                self.remaining_reconnect_count = MAX_RECONNECT_COUNT;
                 Some(reply)
             }
-            None if std::mem::take(&mut self.has_connection_replied) => {
+            None if self.remaining_reconnect_count > 0 => {
+                self.remaining_reconnect_count -= 1;
                 self.open_requests
                     .iter()
                     .for_each(|request| self.link.send_request(FeedRequest::Sync(request.clone())));
@@ -96,7 +99,7 @@ impl StateSync {
         let host = StoreHost::new(&self.store, &self.directory, &*self);
         let (mut engine, start_time) = (SyncEngine::new(config, &host), Instant::now());
         let build_link =
-            |link| SyncLink { link, open_requests: VecDeque::new(), has_connection_replied: false };
+            |link| SyncLink { link, open_requests: VecDeque::new(), remaining_reconnect_count: 0 };
         let mut links = Vec::from_iter(links.into_iter().map(build_link));
         loop {
             let input = runtime.block_on(async {
@@ -181,5 +184,26 @@ impl SyncNode for StateSync {
 
     fn verify_snapshot(&self, path: &Path) -> Result<(), String> {
         mesa_node::store::verify_snapshot_file(path)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mesa_sync::protocol::Object;
+
+    use super::*;
+
+    #[test]
+    fn a_link_that_has_replied_fails_only_after_three_connections_without_a_reply() {
+        let (link, mut requests) = Link::new();
+        let mut link = SyncLink { link, open_requests: VecDeque::new(), remaining_reconnect_count: 0 };
+        (1..=2).for_each(|id| link.send_request(Request { id, object: Object::Offers, offset: 0 }));
+        assert!(link.handle_event(Some(FeedMessage::Sync(Reply { id: 1, chunk: None }))).is_some());
+        while requests.try_recv().is_ok() {}
+        for _ in 0..3 {
+            assert_eq!(link.handle_event(None), None);
+            assert!(matches!(requests.try_recv(), Ok(FeedRequest::Sync(Request { id: 2, .. }))));
+        }
+        assert_eq!(link.handle_event(None), Some(Reply { id: 2, chunk: None }));
     }
 }
