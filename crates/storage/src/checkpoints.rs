@@ -8,8 +8,8 @@
 //!
 //! A record with a wrong checksum is absent, and peers supply it. So a failed read or write is only logged.
 //!
-//! A recovery's archive also has `source-checkpoints`, in the same format. Nothing verifies those, so they only select the
-//! blocks that it serves from a history store, whose content it trusts anyway.
+//! A recovery's archive also has `source-checkpoints`, in the same format. Nothing verifies those, so they only link the
+//! blocks that it serves from a history store. It adds those that it derives from that store.
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -50,9 +50,13 @@ pub struct Checkpoints {
 
 impl Checkpoints {
     pub(crate) fn open(directory: &DataDirectory) -> Result<Self> {
+        Self::open_writable(directory, FILE_NAME)
+    }
+
+    fn open_writable(directory: &DataDirectory, name: &str) -> Result<Self> {
         let open_file = || {
             let (file, mut bytes) =
-                (NamedFile::open_writable(&directory.get_path().join(FILE_NAME))?, [0; RECORD_BYTES]);
+                (NamedFile::open_writable(&directory.get_path().join(name))?, [0; RECORD_BYTES]);
             match file.read_into(&mut bytes, 0).and_then(|()| Header::decode_framed(&bytes, &file.path)) {
                 Err(error) if error.is_damage() => {
                     file.write_at(&Header::default().encode_framed(), 0)?;
@@ -78,9 +82,13 @@ impl Checkpoints {
         Self { file: NamedFile::open(path).ok().filter(has_header), chain_id, base: None }
     }
 
-    /// Opens what [`Self::copy_from_sources`] has written.
+    /// Opens what [`Self::copy_from_sources`] has written, or an empty file. Another user's file is only read.
     pub(crate) fn open_copied(directory: &DataDirectory) -> Self {
-        Self::open_existing(&directory.get_path().join(SOURCE_FILE_NAME), directory.get_chain_id())
+        let writable =
+            Self::open_writable(directory, SOURCE_FILE_NAME).ok().filter(|opened| opened.file.is_some());
+        writable.unwrap_or_else(|| {
+            Self::open_existing(&directory.get_path().join(SOURCE_FILE_NAME), directory.get_chain_id())
+        })
     }
 
     /// Writes `source-checkpoints` in `directory`, with the checkpoints up to `last_height` on which the data directories

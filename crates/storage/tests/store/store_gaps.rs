@@ -171,3 +171,37 @@ fn an_ended_chain_links_its_store_by_the_checkpoints_on_which_the_sources_agree(
         assert_eq!(stepped.store.get_checkpoints().find_hash(CHECKPOINT_INTERVAL), None);
     }
 }
+
+/// Release 0.4.0 writes neither `source-checkpoints` nor `results`.
+#[test]
+fn an_ended_chain_without_checkpoints_derives_them_once_and_before_any_read() {
+    let (model, objects) = (ChainModel::new(10, 3).with_idle_blocks(8_400), MemoryObjects::new(0));
+    let config = HistoryStoreConfig {
+        page_bytes: 1 << 14,
+        volume_index_entries: 1 << 20,
+        ..objects.build_config(1_200)
+    };
+    SteppedNode::start_writer(&model, config).finalize_to(&model, 8_400).stepped.run_sealing().unwrap();
+    objects.remove_objects("results").unwrap();
+    let path = tempfile::tempdir().unwrap();
+    let directory = DataDirectory::open(path.path(), CHAIN_ID).unwrap();
+    let start_archive = || {
+        let history_store =
+            HistoryStoreConfig { is_chain_ended: true, ..HistoryStoreConfig::new(objects.clone()) };
+        let config = StoreConfig { history_store: Some(history_store), ..build_config() };
+        let log = BlockLog::open(&directory, 8_400).unwrap().0.get_reader();
+        let hooks = StoreHooks { verify_snapshot: Box::new(|_| Ok(())), handle_event: Box::new(drop) };
+        let stepped =
+            SteppedStore::open(&directory, log, model.build_snapshot(8_400), None, config, hooks).unwrap();
+        stepped.run_sealing().unwrap();
+        stepped
+    };
+    drop(start_archive());
+
+    objects.0.lock().objects.retain(|name, _| !name.starts_with("blocks/0000000000006001"));
+    let archive = start_archive();
+    for height in [5, 5_888, 7_201] {
+        assert_eq!(archive.store.read_block(height).unwrap().unwrap().result, model.get_block(height).result);
+    }
+    assert_eq!(archive.store.get_checkpoints().find_hash(SHARED_CHECKPOINT_INTERVAL), None);
+}

@@ -172,11 +172,9 @@ impl HistoryStore {
             let result = self.extend_links(catalog, heights, &mut hashes);
             self.links.insert_hashes(&hashes);
             // An ended chain's anchor may be a source's checkpoint, which no repair may trust.
-            if !self.get_config().is_chain_ended {
-                let checkpoints = &shared.history.checkpoints;
-                let is_new = |(height, _): &(u64, Hash)| checkpoints.find_hash(*height).is_none();
-                checkpoints.store_hashes(hashes.iter().copied().filter(is_new));
-            }
+            let checkpoints = self.source_checkpoints.as_ref().unwrap_or(&shared.history.checkpoints);
+            let is_new = |(height, _): &(u64, Hash)| checkpoints.find_hash(*height).is_none();
+            checkpoints.store_hashes(hashes.iter().copied().filter(is_new));
             // Damage below `height` does not concern this read.
             if let Some((_, hash)) = hashes.iter().find(|(linked, _)| *linked == height) {
                 return Ok(*hash);
@@ -196,6 +194,27 @@ impl HistoryStore {
                 Err(describe_unlinked(height, format!("the links end at {anchor_height} so far")))
             }
         }
+    }
+
+    /// Derives the next shared checkpoint below `end_height` unless it is known, and lowers `end_height` to it. No peer
+    /// supplies those of an ended chain, so a read would otherwise have to link every later block. Returns whether one
+    /// remained.
+    pub(super) fn derive_next_checkpoint(&self, shared: &Shared, end_height: &mut u64) -> Result<bool> {
+        let (catalog, linked_height) = self.linked.lock().clone();
+        let last_height = end_height.saturating_sub(1).min(linked_height);
+        let height = last_height - last_height % SHARED_CHECKPOINT_INTERVAL;
+        if height == 0 {
+            return Ok(false);
+        }
+        *end_height = match self.derive_hash(shared, &catalog, height, linked_height) {
+            // No hash leads to the earlier checkpoints either.
+            Err(error) if error.is_damage() => {
+                self.record_failure(&error);
+                0
+            }
+            result => result.map(|_| height)?,
+        };
+        Ok(true)
     }
 
     /// Fails unless `summary` is that of the chain's block at `height`, which is at most `linked_height`.

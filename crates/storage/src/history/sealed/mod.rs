@@ -64,7 +64,7 @@ pub(crate) struct HistoryStore {
     /// A catalog, and the height up to which it is known to have this node's chain.
     linked: Mutex<(Arc<Catalog>, u64)>,
     links: LinkCache,
-    /// Only on an ended chain, those of the recovery's sources.
+    /// Only on an ended chain, those of the recovery's sources, and those that are derived from them.
     source_checkpoints: Option<Checkpoints>,
     /// The last first height of a gap that this writer has asked its peers for.
     refetched_height: AtomicU64,

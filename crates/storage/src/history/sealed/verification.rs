@@ -8,13 +8,13 @@ use std::time::Instant;
 
 use mesa_types::Hash;
 
-use super::HistoryStore;
 use super::blocks::BlockReader;
 use super::catalog::Catalog;
 use super::confirmations::ConfirmationCheck;
 use super::scrub::ScrubProgress;
 use super::sealing::WrittenVolume;
 use super::tree::TreeCursor;
+use super::{HistoryStore, POLL_INTERVAL};
 use crate::error::{Result, StorageError};
 use crate::history::height_set::intersect_ranges;
 use crate::workers::Shared;
@@ -53,6 +53,8 @@ pub(crate) struct VerifierState {
     damaged_height: Option<u64>,
     unconfirmed_volume: Option<WrittenVolume>,
     scrub: ScrubProgress,
+    /// On an ended chain, the lowest shared checkpoint that this process has looked up.
+    lowest_checkpoint_height: Option<u64>,
 }
 
 /// The thread `storage-poll`.
@@ -97,7 +99,22 @@ impl<'a> StoreVerifier<'a> {
         }
         let has_sealed = self.seals_volumes
             && store.seal_volume(self.shared, &catalog, &mut self.state.unconfirmed_volume)?;
-        Ok(read_result? || has_sealed)
+        let has_derived = config.is_chain_ended && self.derive_checkpoints()?;
+        Ok(read_result? || has_sealed || has_derived)
+    }
+
+    /// Returns whether more of an ended chain's shared checkpoints may be absent.
+    fn derive_checkpoints(&mut self) -> Result<bool> {
+        let end_height = self.state.lowest_checkpoint_height.get_or_insert(u64::MAX);
+        let start_time = Instant::now();
+        // Each step also polls the store, which would take longer than the lookup of a known checkpoint.
+        while start_time.elapsed() < POLL_INTERVAL {
+            self.shared.stop.check_signal()?;
+            if !self.store.derive_next_checkpoint(self.shared, end_height)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Links the newest catalog for reads, and returns it with its linked height. A rollback that the operator has not
