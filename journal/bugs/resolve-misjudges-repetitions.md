@@ -4,6 +4,7 @@
 
 | Symptom | Cause | Fix | Test |
 | --- | --- | --- | --- |
+| A refused transfer was repeated at once, as the manual permits, and the repetition was interrupted or drafted. `resolve ID --cancel` then said `superseded` | An equal transaction counted as a repetition only after the first one's expiry, because concurrent equal commands are distinct payments | The repetition appends `repeated` to the journal of the ended command before it is sent | `refused_transfer_resolves_as_its_repetition` |
 | A killed transfer was cancelled by the next command, and repeated as a draft that a bank submitted. `resolve` then said `superseded`, which permits paying again | Only a submission removed the journal that it repeats | The check before any signature removes it | `cancelled_transfer_is_not_resolved_after_a_draft_of_its_repetition` |
 | `resolve` said `applied` for an order whose nonce an order with another `--id` had taken, and for a hold's extension whose nonce a shorter one had taken | One comparison served two purposes. Ignoring a field is safe for refusing a command, but not for reporting it as applied | Two chosen order ids must be equal, and a pure extension must not end earlier | `an_order_or_an_extension_with_other_terms_is_no_repetition` |
 

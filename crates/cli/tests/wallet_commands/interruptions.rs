@@ -468,3 +468,23 @@ fn cancelled_transfer_is_not_resolved_after_a_draft_of_its_repetition() {
     shell.run_text("draft submit second.json --state-dir other");
     assert_eq!(shell.run_json("resolve --key alice"), json!([]));
 }
+
+#[test]
+fn refused_transfer_resolves_as_its_repetition() {
+    for (draft_option, expected) in [("", "applied"), (" --state-dir other", "superseded")] {
+        let shell = Shell::start(1);
+        shell.run_text("keygen dave.json");
+        shell.run_text("wallet open --key alice --new-key dave.json");
+        let transfer = "transfer --key dave.json --to bob --amount 5";
+        let output = shell.build_command(&format!("{transfer} --output json")).output();
+        let report: Value = serde_json::from_slice(&output.unwrap().stdout).unwrap();
+        assert_eq!(report["status"], "refused");
+        shell.run_text("transfer --key alice --to dave.json --amount 20");
+        // Another machine's equal transfer is a distinct payment while the first has not expired.
+        shell.run_text(&format!("{transfer} --draft second.json{draft_option}"));
+        shell.run_text("draft submit second.json --state-dir other");
+        let reports =
+            shell.run_json(&format!("resolve {} --key dave.json --cancel", report["id"].as_str().unwrap()));
+        assert_eq!(reports[0]["status"], expected);
+    }
+}

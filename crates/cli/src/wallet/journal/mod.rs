@@ -61,6 +61,8 @@ pub struct JournalState {
     pub payout_id: Option<String>,
     /// The interrupted transactions whose instruction and nonce the command's transaction repeats.
     pub repeated_ids: Vec<TransactionId>,
+    /// See [`Record::Repeated`].
+    is_repeated: bool,
     pub decisions: Decisions,
     /// Those that a later run or a completion has replaced, oldest first. A recovery can lose the rows that they confirm.
     replaced_decisions: Vec<Decisions>,
@@ -158,6 +160,7 @@ impl JournalState {
                     }
                 }
             }
+            Record::Repeated => self.is_repeated = true,
             Record::Searched(height) => self.decisions.end_height = Some(height),
             Record::Compared(height) => self.compared_height = Some(height),
             Record::Completed => {

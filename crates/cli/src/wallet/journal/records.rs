@@ -38,6 +38,8 @@ pub enum Record {
     /// Each repetition of a paid row below this height has been reported.
     Compared(u64),
     Completed,
+    /// After this command had ended with an unproven outcome, an equal one took the same nonce.
+    Repeated,
 }
 
 /// A transaction, with the payout row that it pays and an ending that is already known.

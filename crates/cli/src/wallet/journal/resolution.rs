@@ -156,7 +156,7 @@ impl JournalState {
     }
 
     /// Returns the status of this command's payment if the proven `superseding` transaction has applied it. Concurrent
-    /// equal commands are distinct payments, so one of the two must have followed the other's expiry.
+    /// equal commands are distinct payments, so one of the two must have followed the other's end or expiry.
     pub async fn find_repetition_status(
         &self,
         client: &Client,
@@ -170,7 +170,7 @@ impl JournalState {
         };
         if self.repeated_ids.contains(&id) {
             return Ok(Some(get_receipt_status(superseding)));
-        } else if slot < transaction.envelope.expiry_slot {
+        } else if slot < transaction.envelope.expiry_slot && !self.is_repeated {
             return Ok(None);
         }
         let record =

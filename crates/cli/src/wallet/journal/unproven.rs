@@ -8,9 +8,9 @@ use mesa_api::{ErrorCode, ReadOptions};
 use mesa_client::{Client, SignedTransaction};
 use mesa_types::{Code, Envelope, Transaction, TransactionBody, TransactionId, WalletId};
 
-use super::directory::allow_missing;
+use super::directory::{allow_missing, lock_if_idle};
 use super::resolution::clear_generated_fields;
-use super::{Journal, PENDING_EXTENSION, StateDirectory, UNPROVEN_EXTENSION};
+use super::{Journal, PENDING_EXTENSION, Record, StateDirectory, UNPROVEN_EXTENSION};
 
 impl Journal {
     /// Records that the user has been told an outcome without a proof. A failure costs only a `mesa resolve`.
@@ -43,10 +43,12 @@ impl StateDirectory {
         let instruction = clear_generated_fields(body.instruction.clone());
         for (path, earlier) in self.list_transactions(&format!("{wallet}."), UNPROVEN_EXTENSION)? {
             let id = earlier.id;
-            if earlier.envelope.nonce == nonce
-                || clear_generated_fields(Transaction::decode(&earlier.bytes)?.body.instruction)
-                    != instruction
-            {
+            if clear_generated_fields(Transaction::decode(&earlier.bytes)?.body.instruction) != instruction {
+                continue;
+            } else if earlier.envelope.nonce == nonce {
+                if let Some(file) = lock_if_idle(&path)?.filter(|_| Some(id) != own_id) {
+                    Journal::load(path, file, self.chain_id)?.append_record(Record::Repeated)?;
+                }
                 continue;
             }
             if let Err(error) = self.prove_unapplied(client, &earlier).await {
