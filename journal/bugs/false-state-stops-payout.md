@@ -9,10 +9,13 @@
 | A false nonce | A later search failed, or the row expired | The same proofs contradict it |
 | An old state that was once true | As for a low height | Before a new confirmation, over 1/3 of the stake proves a finalized slot, and the checkpoint must reach the highest |
 | A contradiction in any search but the first | The payout stopped | Every search starts again from each other node |
+| A low height of a transaction that the history lacks | No other validator confirmed that it precedes the search | Their denial counts as a contradiction |
 | An invented payment | The payout stopped, because a match needed no proof | A later search proves a history that has another payment. The first names unproven matches only after every node has failed |
 | A second node's payment without a proof | The payout stopped, and named that node | It stops only if too few other validators answer |
 
 **Cause.** The height and the nonce came from `getWallet`, and only an upper bound of the height was checked. The retry covered one search, and several of its checks returned untyped errors.
+
+The low height of a transaction was found after the other fixes, by one run of the altered replies of a payout on public nodes, with each number set to 0 and to over a million, and each method answered with three errors. Every other case paid.
 
 **Wrong guess.** A node that replays all of its state seemed to be the strongest liar. The client leaves that one before the payout starts, so the test replays only the two answers of the checkpoint.
 

@@ -31,7 +31,9 @@ def validators(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
         yield cluster
 
 
-@pytest.mark.parametrize("fault", ["low-height", "high-height", "low-nonce", "high-nonce", "old-state"])
+@pytest.mark.parametrize(
+    "fault", ["low-height", "high-height", "low-nonce", "high-nonce", "old-state", "old-record"]
+)
 async def test_false_state_wastes_no_confirmation(validators: Cluster, fault: str) -> None:
     recorded_results: dict[str, Any] = {}
     previous_method = ""
@@ -47,6 +49,8 @@ async def test_false_state_wastes_no_confirmation(validators: Cluster, fault: st
             if is_checkpoint or (method == "getSlot" and result["context"]["commitment"] == "finalized"):
                 message["result"] = recorded_results.setdefault(method, result)
             previous_method = method
+        elif method == "getTransactionByNonce" and fault == "old-record" and result["value"]:
+            result["value"]["height"] = 0
         elif method == "getWallet" and fault.endswith("height"):
             result["context"]["height"] = 0 if fault == "low-height" else 10**9
         elif method == "getWallet" and fault.endswith("nonce"):
@@ -62,7 +66,8 @@ async def test_false_state_wastes_no_confirmation(validators: Cluster, fault: st
         payout = f"payout {fault}.csv --key alice --asset EUR --chain-id {validators.chain_id} --output json"
         payout += f" --rpc {faulty_address},{second_address},{third_address}"
         transfer = f"transfer --key alice --to bob --asset EUR --amount 50 --reference {fault}"
-        for command in (f"{payout} --dry-run", transfer):
+        # The history of the paying account lacks the first command's nonce.
+        for command in ("wallet skip-nonce --key alice", f"{payout} --dry-run", transfer):
             await asyncio.to_thread(run_command, validators, command)
         has_answered.clear()
         result = await asyncio.to_thread(run_command, validators, f"{payout} --pay-again=2")

@@ -1,5 +1,6 @@
 //! Proves that a search has seen every transaction that the payer sent: each consumed one nonce, and they are consecutive.
 
+use std::cell::Cell;
 use std::collections::{HashMap, HashSet};
 use std::pin::pin;
 
@@ -189,18 +190,26 @@ async fn verify_boundary(
     {
         return Ok(());
     }
-    let first_height = search.first_height;
+    let (first_height, is_contradicted) = (search.first_height, Cell::new(false));
     let confirm_boundary = async |connection: Connection| {
         // Without this block, the validator may have pruned the transaction although the search includes it.
         connection.read_header(first_height, ReadOptions::CONFIRMED).await?;
         match connection.read(&GetTransactionByNonce { wallet, nonce }, search.options).await {
-            Ok(response) => Ok(response.value.is_some_and(|record| record.height < first_height)),
+            Ok(response) => {
+                let is_earlier = response.value.is_some_and(|record| record.height < first_height);
+                is_contradicted.set(is_contradicted.get() || !is_earlier);
+                Ok(is_earlier)
+            }
             Err(error) if error.get_code() == Some(ErrorCode::HistoryUnavailable) => Ok(true),
             Err(error) => Err(error),
         }
     };
     let subject = format!("that nonce {nonce} of wallet {wallet} precedes the search");
-    client.confirm_by_stake(&subject, confirm_boundary).await.with_context(|| {
+    let mut result = client.confirm_by_stake(&subject, confirm_boundary).await.map_err(anyhow::Error::from);
+    if is_contradicted.get() {
+        result = result.context(ClientError::InvalidResponse(format!("a listed node denies {subject}")));
+    }
+    result.with_context(|| {
         format!("list an archive in --rpc, or pass --first-nonce {} if your own records show that the lower nonces precede the search", nonce + 1)
     })
 }
