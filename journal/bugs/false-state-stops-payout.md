@@ -10,16 +10,17 @@
 | An old state that was once true | As for a low height | Before a new confirmation, over 1/3 of the stake proves a finalized slot, and the checkpoint must reach the highest |
 | A contradiction in any search but the first | The payout stopped | Every search starts again from each other node |
 | A low height of a transaction that the history lacks | No other validator confirmed that it precedes the search | Their denial counts as a contradiction |
+| A high slot with a payee's account, on a private node | No validator reached it, so none confirmed the owner. A transfer failed too | A validator waits for that slot only if it lacks the account |
 | An invented payment | The payout stopped, because a match needed no proof | A later search proves a history that has another payment. The first names unproven matches only after every node has failed |
 | A second node's payment without a proof | The payout stopped, and named that node | It stops only if too few other validators answer |
 
 **Cause.** The height and the nonce came from `getWallet`, and only an upper bound of the height was checked. The retry covered one search, and several of its checks returned untyped errors.
 
-The low height of a transaction was found after the other fixes, by one run of the altered replies of a payout on public nodes, with each number set to 0 and to over a million, and each method answered with three errors. Every other case paid.
+The low height of a transaction and the high slot were found after the other fixes, by one run of a payout's altered replies with each number set to 0 and to over a million, and each method answered with three errors. Every other case paid.
 
 **Wrong guess.** A node that replays all of its state seemed to be the strongest liar. The client leaves that one before the payout starts, so the test replays only the two answers of the checkpoint.
 
 **Cost.** `--pay-again` connects to over 1/3 of the stake once more. A node that overstates its slot by much can delay a search by the retry timeout. A node can still invent a live hold with a pruned record, against a payer that has holds, which needs `--pay-again=LINE`.
 
-**Tests.** `test_false_state_wastes_no_confirmation`, `node_that_does_not_prove_its_payment_stops_no_payout_that_two_others_confirm`, and the test of altered replies, which accepts no refusal any more.
+**Tests.** `test_false_state_wastes_no_confirmation`, `overstated_slot_does_not_prevent_the_confirmation_of_a_payee`, `node_that_does_not_prove_its_payment_stops_no_payout_that_two_others_confirm`, and the test of altered replies, which accepts no refusal any more.
 `validator_cannot_raise_the_height_of_a_confirmation` expected the refusal of a high height. It now checks what that refusal protected: the confirmation covers no later payment.

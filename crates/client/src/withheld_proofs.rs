@@ -253,8 +253,11 @@ impl Client {
                 Ok(context)
             };
             let context = self.retry_verified_call(read_owners).await?;
-            let confirm_owners = |connection| async move {
-                Ok(is_expected(self.read_checked(connection, method, build_options(context)).await?.value))
+            // An owner never changes, so only a node that lacks an account waits for the slot, which has no proof.
+            let confirm_owners = |connection: Connection| async move {
+                let read_infos = |options| self.read_checked(connection.clone(), method, options);
+                Ok(is_expected(read_infos(ReadOptions::CONFIRMED).await?.value)
+                    || is_expected(read_infos(build_options(context)).await?.value))
             };
             self.confirm_answer(&format!("the owner of account {}", accounts[0].0), confirm_owners).await?;
         }

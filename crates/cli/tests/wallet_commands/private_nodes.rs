@@ -55,6 +55,16 @@ fn commands_use_their_keys_and_validators_confirm_what_has_no_proof() {
 }
 
 #[test]
+fn overstated_slot_does_not_prevent_the_confirmation_of_a_payee() {
+    let shell = start_private_network(4);
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    let raise_slot: Alteration = |response| response["result"]["context"]["slot"] = json!(1_000_000_000);
+    proxy.set_faults(Faults { response_alteration: Some(("getBalances", raise_slot)), ..Faults::default() });
+    let others = shell.cluster.list_rpc_addresses()[1..].join(",");
+    shell.run_text(&format!("transfer --key alice --to bob --amount 1 --rpc {},{others}", proxy.address));
+}
+
+#[test]
 fn each_payment_of_a_batch_has_its_payer_and_its_own_reference() {
     let shell = start_private_network(1);
     shell.run_text(
