@@ -1,11 +1,24 @@
 # A paused lease holder hides a restore of the queue's store
 
-**Found by** a model tester of the queue, in both languages. **Open.**
+**Found by** a model tester of the queue, in both languages. A model's reading found the variant in which the holder pays.
 
-**Symptom.** Worker A has the lease at the backup, and is paused. B takes over, pays an id and closes. The store is restored, and A continues, against step 1 of the manual, as after an automatic failover. The next worker pays that id again.
+**Symptom.** Worker A has the lease at the backup, and is paused. B takes over, pays an id and closes. The store is restored, and A continues, against step 1 of the manual, as after an automatic failover. The next worker pays that id again. So does A, if its next round has more transactions than B sent.
 
-**Cause.** A never saw that it lost the lease, so its token and its last binding are valid again. After the first transaction lifetime of its lease, `follow_other_payers` raises [the checkpoint](restored-queue-store.md) without proofs.
+**Cause.** A never saw that it lost the lease, so its token and its last binding were valid again. It sent payments, and raised [the checkpoint](restored-queue-store.md) without proofs, because only the holder signs for the store.
 
-**No fix was built.** A holder that has not renewed for `lease_timeout` by its own clock could end its lease. That needs a clock that counts a suspension, and must not make slow workers exchange the lease forever.
+**Fix.** Another worker takes a lease only after `lease_timeout` without a renewal. So the holder measures that time too, with the wall clock, which counts a suspension. After a lapse it proves all nonces from the checkpoint on, before it signs, sends, or skips a nonce.
+The test before sending follows the binding's commit. A later pause is harmless, because a worker that takes over resolves that binding.
 
-**Test.** `test_known_issue_old_lease_holder_hides_a_restore`, with both languages' workers. B pays from a copy of the store, which leaves A's store in the same state without a pause. A fix by the clock needs a test with a real pause.
+`follow_other_payers` also has no mode without proofs any more. Each pass proves at least one chunk, and skips only what remains. A failed pass skips nothing, so the checkpoint waits for as long as proofs fail. No pass starts while a round is open, because that round raises the checkpoint.
+
+Rejected:
+
+- Ending a lapsed lease. A worker whose commits or signer always take that long would never pay.
+- Proving every nonce, without a clock. A busy payer [outruns the proofs](queue-restore-check-regressions.md), and the later transactions of a round execute before its first is known to be superseded.
+- A new [barrier](replayed-nonce-hides-queue-restore.md) after each lapse. It needs all open rounds to end, and would limit a slow worker to one transaction per finality.
+
+**Remaining limits.** Each needs a worker that continues against step 1, and one more fault: its clock stood still during the pause, a faulty node replays the nonce for its check, or it ends between a binding that followed the pause and that check.
+
+**Cost.** A lapse delays the next round by the proofs of the open rounds and of other payers' transactions since the checkpoint. An idle worker proves up to 256 transactions of other payers per 5 s (Python: 64) for its whole lease. A worker under load no longer proves its own open transactions every 5 s in the first 45 s of its lease. The speed was not measured.
+
+**Tests.** `test_old_lease_holder_does_not_hide_a_restore` and `test_paused_lease_holder_sends_nothing_after_a_restore`, with both languages' workers. B pays from a copy of the store, which leaves A's store as a restore would.

@@ -29,12 +29,14 @@ Rejected:
 - A mark in some bits of the salt. Another program's random salt would match it, and two queues of one wallet would stop each other.
 - One salt for all transactions of a store. It was the first version, and [lost a payment](queue-restore-check-regressions.md).
 - Waiting for an archive if a nonce is pruned. It [stalled plain use](queue-restore-check-regressions.md).
-- Proving every foreign nonce during a lease. A busy payer would outrun the proofs. After one transaction lifetime, and at most 10 s and one chunk of proofs more, the lease holder instead raises the checkpoint every 5 s, because only it signs for the store.
+- Proving every foreign nonce during a lease. A busy payer would outrun the proofs. After one transaction lifetime, and at most 10 s and one chunk of proofs more, the lease holder proves one chunk every 5 s and skips the rest, because only it signs for the store.
 - Stopping when the revision falls. An idle queue would stop for a lost renewal, and a restore usually restarts the workers.
 - Waiting one transaction lifetime at each takeover, which would make a takeover last 30 s instead of 2 s.
 
-**Remaining limits.** No check sees a forgotten transaction that is still pending when its signer has gone, a pruned one, one of 0.4.0, or one from a store whose backup has no checkpoint yet. A node that [replays an old nonce](replayed-nonce-hides-queue-restore.md) can shorten the first check. That check reaches at least the nonce with which the dispatcher's wallet started. The third finds a forgotten transaction only if it supersedes one of the queue. A [paused lease holder](paused-lease-holder-hides-queue-restore.md) misses the transactions of other workers. A skipped nonce is never checked again, because the checkpoint passes it. Two copies that run together can each pay before one is superseded.
+**Remaining limits.** No check sees a forgotten transaction that is still pending when its signer has gone, a pruned one, one of 0.4.0, or one from a store whose backup has no checkpoint yet. The third finds a forgotten transaction only if it supersedes one of the queue. A skipped nonce is never checked again, because the checkpoint passes it. Two copies that run together can each pay before one is superseded. A [replayed nonce](replayed-nonce-hides-queue-restore.md) and a [paused lease holder](paused-lease-holder-hides-queue-restore.md) needed fixes of their own.
+
+A pending transaction can have any nonce of its signer's open rounds, and a faulty node can withhold it until it expires. Until it executes, the store and the ledger equal those after an ordinary takeover. Only the wait of one lifetime, or `noop`s for all 4,096 possible nonces, would exclude it.
 
 **Cost.** One more statement per recorded round, one proof of the nonce per takeover and per 5 s, and two lookups per superseded transaction. A new dispatcher needs two or three lookups for each transaction that others sent while no worker ran. Each transaction has 5 more bytes. A foreign transaction has the marker with a probability of 2^-32. The speed was not measured again.
 
-**Tests.** `python/tests/test_queue_restores.py`, with both languages' workers, on SQLite and PostgreSQL.
+**Tests.** `python/tests/test_queue_restores.py`, with both languages' workers, on SQLite and PostgreSQL. With each of the Rust worker's three checks disabled in turn, its tests failed. `test_queue_faults.py` repeats a payment and a restore behind a validator that alters each outer field of its proofs and outcomes.

@@ -1,13 +1,13 @@
 """A queue's store loses commits. Each scenario runs with the workers of both languages."""
 
 import json
+import signal
 from base64 import b64decode
 from dataclasses import replace
 from typing import Any
 
 import pytest
 from conftest import Cluster, reserve_ports
-from known_issues import KnownIssueError, known_issue
 from test_faults import Proxy
 from test_faulty_validators import replace_with_error
 from test_payment_queue import PAYMENT, location, read_paid_amount
@@ -27,7 +27,7 @@ from mesa_client import Client, SignedTransaction, Wallet, instructions
 __all__ = ["launcher", "location", "program"]
 
 TABLES = "mesa_queue", "mesa_payments", "mesa_transactions"
-ENVELOPE_BYTES, OVERLOADED_CODE = 34, 2000
+ENVELOPE_BYTES = 34
 STOP_MESSAGE = "its store lacks its executed transaction"
 
 
@@ -98,14 +98,17 @@ async def test_restored_store_stops_until_it_is_resumed(
     await alice._refresh_nonce()
     await alice.execute_instructions([instructions.noop()] * 70)
     async with launcher.run_worker("open", location) as worker:
-        forgotten = await worker.submit_payment("INV-2")
+        await worker.submit_payment("INV-2")
     await send_noop(alice)
+    # The first forgotten one is a `noop` if the worker needed one as its barrier.
+    query = "SELECT transaction_id FROM mesa_transactions WHERE codes IS NOT NULL ORDER BY revision"
+    forgotten_id = execute_sql(location, query)[1]
     restore_backup(location)
     [other_program] = [item for item in PROGRAMS.values() if item != launcher.program]
     other = replace(launcher, program=other_program)
     async with other.run_worker("open", location) as worker:
         for result in await worker.submit_payments({"INV-2": 1, "INV-3": 1}):
-            assert f"{STOP_MESSAGE} {forgotten.transaction_id}" in result.code
+            assert f"{STOP_MESSAGE} {forgotten_id}" in result.code
     assert await read_paid_amount(alice.client) == 2
     async with other.run_worker("resume=INV-1,INV-2,INV-4", location) as worker:
         results = await worker.submit_payments({f"INV-{number}": 1 for number in range(1, 5)})
@@ -328,9 +331,8 @@ async def test_one_replayed_proof_does_not_hide_a_restore(
     assert await read_paid_amount(client) == 1
 
 
-@known_issue
 @needs_sqlite
-async def test_known_issue_old_lease_holder_hides_a_restore(
+async def test_old_lease_holder_does_not_hide_a_restore(
     launcher: Launcher, alice: Wallet, location: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """A worker on a copy pays. The holder's store is then as after a pause, a takeover and a restore."""
@@ -339,23 +341,41 @@ async def test_known_issue_old_lease_holder_hides_a_restore(
         monkeypatch.delenv("MESA_TEST_LIFETIME_SECONDS")
         await worker.submit_payment("INV-0")
         await send_noop(alice)
-        # The first periodic check starts after the lifetime, so it is the last one with proofs.
+        # The first periodic check starts after the lifetime.
         await wait_until(lambda: read_checkpoint(location, "height") == "2")
         execute_sql(location, f"VACUUM INTO '{location}.2'")
         await launcher.pay_once("open", f"{location}.2")
         await wait_until(lambda: read_checkpoint(location, "height || recovery_status") != "2")
     async with launcher.run_worker("open", location) as worker:
-        await worker.submit_payment("INV-1")
-    if await read_paid_amount(alice.client) == 3:
-        raise KnownIssueError("INV-1 is paid twice")
+        assert STOP_MESSAGE in (await worker.submit_payment("INV-1")).code
+    assert await read_paid_amount(alice.client) == 2
 
 
-@known_issue
 @needs_sqlite
-async def test_known_issue_replayed_nonce_hides_a_restore(
-    launcher: Launcher, alice: Wallet, location: str
+async def test_paused_lease_holder_sends_nothing_after_a_restore(
+    launcher: Launcher, client: Client, location: str
 ) -> None:
-    """The node replays the wallet's state until the first submission, which another payer has superseded."""
+    """A worker on a copy pays during the pause, which supersedes only the first of the two settlements."""
+    async with launcher.run_worker("create", location) as worker:
+        await worker.submit_payment("INV-0")
+        execute_sql(location, f"VACUUM INTO '{location}.2'")
+        worker.process.send_signal(signal.SIGSTOP)
+        await launcher.pay_once("open", f"{location}.2")
+        worker.process.send_signal(signal.SIGCONT)
+        results = await worker.submit_payments({"A": 1, "INV-1": 1}, is_settlement=True)
+    assert all(STOP_MESSAGE in result.code for result in results)
+    assert await read_paid_amount(client) == 2
+
+
+@needs_sqlite
+@pytest.mark.parametrize("has_other_payer", [True, False], ids=["other_payer", "two_transactions"])
+async def test_replayed_nonce_does_not_hide_a_restore(
+    launcher: Launcher, alice: Wallet, location: str, has_other_payer: bool
+) -> None:
+    """The node replays the wallet's state until the first submission.
+
+    Either another payer has superseded that, or its second transaction would have the wallet's next nonce.
+    """
     request_keys, old_results, is_replaying = dict[int, tuple[str, Any]](), dict[Any, Any](), False
 
     def observe_request(request: Any) -> None:
@@ -369,22 +389,22 @@ async def test_known_issue_replayed_nonce_hides_a_restore(
             old_result = old_results.setdefault(key := request_keys[message["id"]], message["result"])
             if is_replaying and key[1] != 0:
                 message["result"] = old_result
-        elif method == "getTransactionByNonce" and has_nonce(message, launcher.cluster.chain_id, 1):
-            # Otherwise the periodic check would race with the second payment.
-            replace_with_error(message, OVERLOADED_CODE, "overloaded")
 
     async with run_proxy(launcher.addresses[0]) as proxy:
         proxy.alter_request, proxy.alter_message = observe_request, replay_state
         faulty = replace(launcher, addresses=[proxy.address])
         async with faulty.run_worker("create", location):
             write_backup(location)
-        await send_noop(alice)
+        if has_other_payer:
+            await send_noop(alice)
         await launcher.pay_once("open", location)
         restore_backup(location)
         is_replaying = True
-        await faulty.pay_once("open", location)
-    if await read_paid_amount(alice.client) == 2:
-        raise KnownIssueError("INV-1 is paid twice")
+        async with faulty.run_worker("open", location) as worker:
+            amounts = {"INV-1": 1} if has_other_payer else {"A": 1, "INV-1": 1}
+            results = await worker.submit_payments(amounts, is_settlement=True)
+    assert all(STOP_MESSAGE in result.code for result in results)
+    assert await read_paid_amount(alice.client) == 1
 
 
 @needs_sqlite

@@ -171,12 +171,6 @@ impl Wallet {
             .value)
     }
 
-    /// Returns the lowest nonce of this wallet's sequence that no node has reported as consumed. It is proven only until the
-    /// first submission.
-    pub fn get_first_unconsumed_nonce(&self) -> u64 {
-        self.nonces.lock().get_first_unconsumed()
-    }
-
     /// Returns the wallet id.
     pub fn get_id(&self) -> WalletId {
         self.id

@@ -1,21 +1,23 @@
 //! Stops the queue if its store has lost an executed transaction, as after a restore from a backup.
 //!
 //! All transactions of a store have its marker. The checkpoint is the wallet's nonce up to which the store is known to have
-//! each executed one. A new dispatcher proves the later nonces before it signs.
+//! each executed one. A payment is sent, and the checkpoint is raised, past an unproven nonce only if that nonce follows the
+//! lease's barrier and the lease has not lapsed since the last check. The barrier is the lease's first executed transaction.
 
 use std::convert::Infallible;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use mesa_client::api::Commitment;
 use mesa_client::{Resolution, Wallet};
-use mesa_types::{TransactionId, is_trade_nonce};
+use mesa_types::{Instruction, TransactionId, is_trade_nonce};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::progress::Progress;
-use crate::round::{Resolutions, decode_transaction};
+use crate::round::{Group, MAX_NOOP_EXPONENT, Resolutions, decode_transaction, sign_groups, submit_bindings};
 use crate::store::Ending;
 use crate::{QueueError, Worker};
 
@@ -68,103 +70,164 @@ async fn skip_pruned_nonces(
     Ok(range.start)
 }
 
-/// Checks the nonces from the checkpoint up to `chain_nonce`, and raises the checkpoint. It returns early once a chunk ends
-/// after `deadline`. Returns the store's marker.
-async fn advance_checkpoint(
-    worker: &Worker,
-    chain_nonce: u64,
-    deadline: Option<Instant>,
-    report_progress: impl Fn(),
-) -> Result<u32, QueueError> {
-    let (marker, mut start) = worker.store.open_checkpoint(chain_nonce).await?;
-    while start < chain_nonce {
-        let mut end = chain_nonce.min(start + CONCURRENT_PROOFS as u64);
-        if check_nonces(worker, marker, &Vec::from_iter(start..end)).await? == end - start {
-            end = Box::pin(skip_pruned_nonces(worker, marker, end..chain_nonce, &report_progress)).await?;
-        }
-        worker.store.raise_checkpoint(&worker.get_lease_token(), end).await?;
-        report_progress();
-        if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
-            break;
-        }
-        start = end;
-    }
-    Ok(marker)
+/// The restore check of one lease.
+pub(crate) struct StoreCheck<'a> {
+    worker: &'a Worker,
+    /// It signs with the store's marker.
+    pub wallet: Arc<Wallet>,
+    marker: u32,
+    progress: &'a Mutex<Progress>,
+    /// Locked during [`Self::verify_store`].
+    has_barrier: tokio::sync::Mutex<bool>,
 }
 
-/// Checks the nonces from the checkpoint on, and returns the store's marker. `signing_nonce` is the proven nonce with
-/// which `wallet` started.
-pub(crate) async fn check_store(
-    worker: &Worker,
-    wallet: &Wallet,
-    signing_nonce: u64,
-    progress: &Mutex<Progress>,
-) -> Result<u32, QueueError> {
-    let store = &worker.store;
-    let mut chain_nonce = wallet.read_wallet_nonce().await?;
-    // `stop_queue` needs the checkpoint, which a backup from release 0.4.0 lacks.
-    store.open_checkpoint(chain_nonce).await?;
-    if let Some(binding) = store.get_last_binding()
-        && store.find_missing_id(&[binding.transaction_id]).await?.is_some()
-    {
-        // It may be pending. A worker of 0.4.0 also deletes a transaction that cannot execute.
-        let transaction = decode_transaction(wallet, &binding)?;
-        if let Resolution::Executed(_) =
-            wallet.cancel_transaction(&transaction, Commitment::Finalized).await?
+impl<'a> StoreCheck<'a> {
+    /// Checks the nonces from the checkpoint on.
+    pub(crate) async fn start_check(
+        worker: &'a Worker,
+        mut wallet: Wallet,
+        progress: &'a Mutex<Progress>,
+    ) -> Result<Self, QueueError> {
+        let store = &worker.store;
+        let mut chain_nonce = wallet.read_wallet_nonce().await?;
+        let marker = store.open_checkpoint(chain_nonce).await?;
+        if let Some(binding) = store.get_last_binding()
+            && store.find_missing_id(&[binding.transaction_id]).await?.is_some()
         {
-            check_ids(worker, &[transaction.id]).await?;
+            // It may be pending. A worker of 0.4.0 also deletes a transaction that cannot execute.
+            let transaction = decode_transaction(&wallet, &binding)?;
+            if let Resolution::Executed(_) =
+                wallet.cancel_transaction(&transaction, Commitment::Finalized).await?
+            {
+                check_ids(worker, &[transaction.id]).await?;
+            }
+            store.clear_last_binding();
+            chain_nonce = wallet.read_wallet_nonce().await?;
         }
-        store.clear_last_binding();
-        chain_nonce = wallet.read_wallet_nonce().await?;
+        wallet.set_marker(marker);
+        let check = Self { worker, wallet: wallet.into(), marker, progress, has_barrier: false.into() };
+        // A long backlog gets its barrier first, because a busy payer extends it during the proofs.
+        if !check.advance_checkpoint(chain_nonce, Some(Instant::now()), || check.report_progress()).await? {
+            check.verify_store(None).await?;
+        }
+        Ok(check)
     }
-    if !is_trade_nonce(signing_nonce) {
-        // A node can replay an old proof, and the first execution raises the checkpoint above `signing_nonce`.
-        chain_nonce = chain_nonce.max(signing_nonce);
-    }
-    let report_progress = || {
-        let mut progress = progress.lock();
+
+    fn report_progress(&self) {
+        let mut progress = self.progress.lock();
         progress.finish_step();
         progress.start_step();
-    };
-    advance_checkpoint(worker, chain_nonce, None, report_progress).await
-}
+    }
 
-/// Checks the transactions that superseded those of `resolutions`, and returns the checkpoint after them. One of them can
-/// come from a worker that still runs on another copy of the store.
-pub(crate) async fn check_rounds(
-    worker: &Worker,
-    marker: u32,
-    resolutions: &Resolutions,
-) -> Result<u64, QueueError> {
-    let (mut checked_nonce, mut superseded_nonces) = (0, Vec::new());
-    for (binding, ending) in resolutions {
-        let nonce = decode_transaction(&worker.wallet, binding)?.envelope.nonce;
-        match ending {
-            Ending::Executed(_) if !is_trade_nonce(nonce) => checked_nonce = checked_nonce.max(nonce + 1),
-            Ending::Excluded { is_superseded: true, .. } => superseded_nonces.push(nonce),
-            _ => {}
+    /// Checks the nonces from the checkpoint up to `chain_nonce`, and raises the checkpoint. Returns false if some remain
+    /// after a chunk that ends after `deadline`. Each chunk calls `report_progress`.
+    async fn advance_checkpoint(
+        &self,
+        chain_nonce: u64,
+        deadline: Option<Instant>,
+        report_progress: impl Fn(),
+    ) -> Result<bool, QueueError> {
+        let (worker, marker) = (self.worker, self.marker);
+        let mut start = worker.store.read_checkpoint().await?;
+        while start < chain_nonce {
+            let mut end = chain_nonce.min(start + CONCURRENT_PROOFS as u64);
+            if Box::pin(check_nonces(worker, marker, &Vec::from_iter(start..end))).await? == end - start {
+                end =
+                    Box::pin(skip_pruned_nonces(worker, marker, end..chain_nonce, &report_progress)).await?;
+            }
+            worker.store.raise_checkpoint(&worker.get_lease_token(), end).await?;
+            report_progress();
+            start = end;
+            if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
+                break;
+            }
+        }
+        Ok(start >= chain_nonce)
+    }
+
+    /// Ensures that the store has each executed transaction of other leases. It does no I/O unless the lease lacks its
+    /// barrier or has lapsed. Returns whether it sent the barrier, and so `first_group`, if there is one.
+    pub(crate) async fn verify_store(&self, first_group: Option<&Group>) -> Result<bool, QueueError> {
+        let mut has_barrier = self.has_barrier.lock().await;
+        let (needs_barrier, has_lapsed) = (!*has_barrier, self.progress.lock().take_lapse());
+        if needs_barrier || has_lapsed {
+            self.progress.lock().start_step();
+            let min_nonce = if needs_barrier { Box::pin(self.send_barrier(first_group)).await? } else { 0 };
+            let chain_nonce = self.wallet.read_wallet_nonce().await?.max(min_nonce);
+            self.advance_checkpoint(chain_nonce, None, || self.report_progress()).await?;
+            self.progress.lock().finish_step();
+            *has_barrier = true;
+        }
+        Ok(needs_barrier)
+    }
+
+    /// Sends one round at a time until a transaction executes, and returns the nonce after it. A node can replay the proof of
+    /// an old nonce, but not that of a new transaction. Only the first round has `first_group`, and the others have `noop`s.
+    async fn send_barrier(&self, mut first_group: Option<&Group>) -> Result<u64, QueueError> {
+        let (worker, token, mut noop_count) = (self.worker, self.worker.get_lease_token(), 1);
+        loop {
+            let (start_time, has_payments) = (Instant::now(), first_group.is_some());
+            self.progress.lock().start_step();
+            let groups = match first_group.take() {
+                Some(group) => vec![group.clone()],
+                None => vec![(Instruction::Noop, Vec::new()); noop_count],
+            };
+            let bindings = sign_groups(&self.wallet, groups).await?;
+            let nonce = decode_transaction(&self.wallet, &bindings[0])?.envelope.nonce;
+            if !has_payments {
+                noop_count = (2 * noop_count).min(1 << MAX_NOOP_EXPONENT);
+            } else if !is_trade_nonce(nonce) {
+                // The transaction can then execute only directly after the checked nonces.
+                self.advance_checkpoint(nonce, None, || self.report_progress()).await?;
+            }
+            worker.store.bind_payments(&token, worker.get_chain_id(), &bindings).await?;
+            let resolutions = submit_bindings(&self.wallet, bindings).await?;
+            let end_nonce = self.check_rounds(&resolutions).await?;
+            worker
+                .store
+                .record_resolutions(&token, &resolutions, if has_payments { end_nonce } else { 0 })
+                .await?;
+            worker.new_outcomes.notify_one();
+            self.progress.lock().finish_round(start_time.elapsed());
+            if resolutions.iter().any(|(_, ending)| matches!(ending, Ending::Executed(_))) {
+                return Ok(end_nonce);
+            }
         }
     }
-    check_nonces(worker, marker, &superseded_nonces).await.map(|_| checked_nonce)
-}
 
-/// Raises the checkpoint over other payers' nonces. Only this worker signs for the store during its lease, so they need
-/// a proof only until each forgotten transaction of an earlier lease has executed or expired.
-pub(crate) async fn follow_other_payers(worker: &Worker) -> Result<Infallible, QueueError> {
-    let expiry_time = Instant::now() + worker.wallet.get_client().get_options().transaction_lifetime;
-    // A busy payer outruns the proofs, and the next dispatcher would have to prove the backlog before it signs.
-    let deadline = expiry_time + 2 * CHECKPOINT_INTERVAL;
-    let mut needs_proofs = true;
-    loop {
-        sleep(CHECKPOINT_INTERVAL).await;
-        let has_expired = Instant::now() >= expiry_time;
-        // After a failure, the next iteration or the next dispatcher covers more nonces.
-        let Ok(nonce) = worker.wallet.read_wallet_nonce().await else { continue };
-        if needs_proofs {
-            let result = Box::pin(advance_checkpoint(worker, nonce, Some(deadline), || ())).await;
-            needs_proofs = result.is_err() || (!has_expired && Instant::now() < deadline);
-        } else {
-            worker.store.raise_checkpoint(&worker.get_lease_token(), nonce).await.ok();
+    /// Checks the transactions that superseded those of `resolutions`, and returns the wallet nonce after the executed ones,
+    /// or 0. A superseding one can come from a worker that still runs on another copy of the store.
+    pub(crate) async fn check_rounds(&self, resolutions: &Resolutions) -> Result<u64, QueueError> {
+        let (mut end_nonce, mut superseded_nonces) = (0, Vec::new());
+        for (binding, ending) in resolutions {
+            let nonce = decode_transaction(&self.wallet, binding)?.envelope.nonce;
+            match ending {
+                Ending::Executed(_) if !is_trade_nonce(nonce) => end_nonce = end_nonce.max(nonce + 1),
+                Ending::Excluded { is_superseded: true, .. } => superseded_nonces.push(nonce),
+                _ => {}
+            }
+        }
+        Box::pin(check_nonces(self.worker, self.marker, &superseded_nonces)).await.map(|_| end_nonce)
+    }
+
+    /// Raises the checkpoint over other payers' nonces while no round does. It proves all of them until each forgotten
+    /// transaction of an earlier lease has executed or expired, and then one chunk per interval. It skips the rest, because
+    /// a busy payer outruns the proofs, and the next dispatcher would have to prove the backlog before it signs.
+    pub(crate) async fn follow_other_payers(&self) -> Result<Infallible, QueueError> {
+        let lifetime = self.wallet.get_client().get_options().transaction_lifetime;
+        let proof_deadline = Instant::now() + lifetime + 2 * CHECKPOINT_INTERVAL;
+        loop {
+            sleep(CHECKPOINT_INTERVAL).await;
+            let deadline = if *self.has_barrier.lock().await { proof_deadline } else { Instant::now() };
+            if self.progress.lock().has_open_step() {
+                continue;
+            }
+            // After a failure, the next iteration or the next dispatcher covers more nonces.
+            let Ok(nonce) = self.wallet.read_wallet_nonce().await else { continue };
+            if self.advance_checkpoint(nonce, Some(deadline), || ()).await == Ok(false) {
+                self.verify_store(None).await?;
+                self.worker.store.raise_checkpoint(&self.worker.get_lease_token(), nonce).await?;
+            }
         }
     }
 }

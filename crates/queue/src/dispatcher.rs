@@ -2,9 +2,8 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use mesa_client::Wallet;
 use mesa_types::Instruction;
 use mesa_types::batch::BATCH_RULES_VERSION;
 use parking_lot::Mutex;
@@ -12,10 +11,12 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::checkpoint::{check_rounds, check_store, follow_other_payers};
+use crate::checkpoint::StoreCheck;
 use crate::progress::Progress;
-use crate::round::{Resolutions, group_payments, resolve_bindings, submit_bindings};
-use crate::store::{Binding, Ending};
+use crate::round::{
+    MAX_NOOP_EXPONENT, Resolutions, group_payments, resolve_bindings, sign_groups, submit_bindings,
+};
+use crate::store::Ending;
 use crate::{POLL_INTERVAL, QueueError, RETRY_DELAY, Worker, generate_lease_token};
 
 /// The payments of one round are signed in one call of the signer, and bound in one commit.
@@ -28,7 +29,6 @@ const MAX_OPEN_ROUNDS: usize = 256;
 const MAX_OPEN_PAYMENTS: usize = 65_536;
 /// The interval of a dispatcher that has had no payment for 64 times as long, and of a worker without the lease.
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
-const MAX_NOOP_EXPONENT: u32 = 6;
 
 /// Competes for the lease, and dispatches while it has it. It runs until the queue is dropped.
 pub(crate) async fn run_dispatcher(worker: Arc<Worker>) {
@@ -76,7 +76,11 @@ async fn renew_lease(worker: &Worker, progress: &Mutex<Progress>) -> Result<Infa
         let stall = progress.lock().describe_stall();
         match stall {
             Some(stall) => worker.store.report_error(&worker.get_lease_token(), &stall).await?,
-            None => worker.store.renew_lease(&worker.get_lease_token()).await?,
+            None => {
+                let start_time = SystemTime::now();
+                worker.store.renew_lease(&worker.get_lease_token()).await?;
+                progress.lock().record_renewal(start_time);
+            }
         }
     }
 }
@@ -84,20 +88,17 @@ async fn renew_lease(worker: &Worker, progress: &Mutex<Progress>) -> Result<Infa
 /// Resolves what earlier dispatchers have left, and then dispatches until an error.
 async fn dispatch_payments(worker: &Worker, progress: &Mutex<Progress>) -> Result<Infallible, QueueError> {
     // An earlier lease may have ended with nonces that were assigned and never stored.
-    let mut wallet = worker.wallet.copy_with_chain_nonce().await?;
-    let signing_nonce = wallet.get_first_unconsumed_nonce();
+    let wallet = worker.wallet.copy_with_chain_nonce().await?;
     let resolutions = resolve_bindings(&wallet, worker.store.read_open_bindings().await?).await?;
     worker.store.record_resolutions(&worker.get_lease_token(), &resolutions, 0).await?;
-    let marker = Box::pin(check_store(worker, &wallet, signing_nonce, progress)).await?;
-    wallet.set_marker(marker);
+    let check = Box::pin(StoreCheck::start_check(worker, wallet, progress)).await?;
     progress.lock().finish_step();
-    let dispatcher =
-        Dispatcher { worker, wallet: wallet.into(), marker, progress, contention: Mutex::default() };
+    let dispatcher = Dispatcher { worker, check, progress, contention: Mutex::default() };
     let (sender, receiver) = mpsc::channel(MAX_OPEN_ROUNDS);
     Ok(tokio::try_join!(
         dispatcher.start_rounds(sender),
         dispatcher.record_rounds(receiver),
-        follow_other_payers(worker)
+        Box::pin(dispatcher.check.follow_other_payers())
     )?
     .0)
 }
@@ -126,8 +127,7 @@ type RoundResult = (Result<Resolutions, QueueError>, Instant, OwnedSemaphorePerm
 
 struct Dispatcher<'a> {
     worker: &'a Worker,
-    wallet: Arc<Wallet>,
-    marker: u32,
+    check: StoreCheck<'a>,
     progress: &'a Mutex<Progress>,
     contention: Mutex<Contention>,
 }
@@ -153,15 +153,22 @@ impl Dispatcher<'_> {
             self.progress.lock().start_step();
             let payment_count = payments.len();
             let uses_batches = worker.read_rules_version().await? >= BATCH_RULES_VERSION;
+            let payment_groups = group_payments(payments, uses_batches, self.check.wallet.count_cosigners());
+            if self.check.verify_store(payment_groups.first()).await? {
+                self.progress.lock().finish_step();
+                continue;
+            }
             let mut groups = vec![(Instruction::Noop, Vec::new()); self.contention.lock().take_noop_count()];
-            groups.extend(group_payments(payments, uses_batches, self.wallet.count_cosigners()));
+            groups.extend(payment_groups);
             let weight = (groups.len().max(MAX_OPEN_TRANSACTIONS / MAX_OPEN_ROUNDS))
                 .max(payment_count * MAX_OPEN_TRANSACTIONS / MAX_OPEN_PAYMENTS);
             let permit =
                 capacity.clone().acquire_many_owned(weight as u32).await.expect("it is never closed");
-            let bindings = self.sign_groups(groups).await?;
+            let bindings = sign_groups(&self.check.wallet, groups).await?;
             worker.store.bind_payments(&worker.get_lease_token(), worker.get_chain_id(), &bindings).await?;
-            let (wallet, sender) = (self.wallet.clone(), sender.clone());
+            // The lease may have lapsed before that commit.
+            self.check.verify_store(None).await?;
+            let (wallet, sender) = (self.check.wallet.clone(), sender.clone());
             rounds.spawn(async move {
                 sender.send((submit_bindings(&wallet, bindings).await, round_time, permit)).await.ok()
             });
@@ -169,17 +176,6 @@ impl Dispatcher<'_> {
                 sleep_until(round_time + ROUND_INTERVAL).await;
             }
         }
-    }
-
-    async fn sign_groups(&self, groups: Vec<(Instruction, Vec<String>)>) -> Result<Vec<Binding>, QueueError> {
-        let (instructions, id_lists): (Vec<_>, Vec<_>) = groups.into_iter().unzip();
-        let transactions = self.wallet.sign_instructions(instructions).await?;
-        let bindings = transactions.into_iter().zip(id_lists).map(|(transaction, payment_ids)| Binding {
-            transaction_id: transaction.id,
-            payment_ids,
-            encoding: transaction.bytes.into(),
-        });
-        Ok(bindings.collect())
     }
 
     async fn record_rounds(
@@ -200,7 +196,7 @@ impl Dispatcher<'_> {
                     Ending::Excluded { .. } => contention.has_unbound_payment = true,
                 }
             }
-            let checked_nonce = Box::pin(check_rounds(self.worker, self.marker, &resolutions)).await?;
+            let checked_nonce = self.check.check_rounds(&resolutions).await?;
             self.worker
                 .store
                 .record_resolutions(&self.worker.get_lease_token(), &resolutions, checked_nonce)

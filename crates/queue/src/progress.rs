@@ -1,6 +1,7 @@
-//! Decides whether the worker with the lease has stalled, as when its signer or its nodes do not answer.
+//! Decides whether the worker with the lease has stalled, as when its signer or its nodes do not answer, and whether
+//! its lease has lapsed.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use tokio::time::Instant;
 
@@ -14,6 +15,10 @@ pub(crate) struct Progress {
     open_count: usize,
     wait_start_time: Instant,
     is_stalled: bool,
+    lease_timeout: Duration,
+    /// When the latest successful renewal started. Unlike an `Instant`, it counts a suspension of the machine.
+    renewal_time: SystemTime,
+    has_lapsed: bool,
 }
 
 impl Progress {
@@ -25,6 +30,9 @@ impl Progress {
             open_count: 0,
             wait_start_time: Instant::now(),
             is_stalled: false,
+            lease_timeout,
+            renewal_time: SystemTime::now(),
+            has_lapsed: false,
         }
     }
 
@@ -34,8 +42,23 @@ impl Progress {
         if std::mem::take(&mut self.is_stalled) {
             self.timeout = if has_error { 2 * self.timeout } else { self.min_timeout };
         }
-        self.open_count = 0;
+        (self.open_count, self.renewal_time) = (0, SystemTime::now());
         self.start_step();
+    }
+
+    pub(crate) fn record_renewal(&mut self, start_time: SystemTime) {
+        (self.has_lapsed, self.renewal_time) = (self.take_lapse(), start_time);
+    }
+
+    /// Whether the lease was without a renewal for `lease_timeout` at any time since the last call. Another worker may then
+    /// have had it, even if the store has this worker's token, because a restore brings that token back.
+    pub(crate) fn take_lapse(&mut self) -> bool {
+        let is_current = self.renewal_time.elapsed().is_ok_and(|elapsed| elapsed < self.lease_timeout);
+        std::mem::take(&mut self.has_lapsed) || !is_current
+    }
+
+    pub(crate) fn has_open_step(&self) -> bool {
+        self.open_count > 0
     }
 
     pub(crate) fn start_step(&mut self) {

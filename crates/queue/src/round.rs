@@ -12,7 +12,11 @@ use crate::QueueError;
 use crate::store::{Binding, Ending, Execution};
 
 const CONCURRENT_PROOFS: usize = 16;
+/// A round has at most 2 to this power `noop`s.
+pub(crate) const MAX_NOOP_EXPONENT: u32 = 6;
 
+/// An instruction with the ids of its payments.
+pub(crate) type Group = (Instruction, Vec<String>);
 pub(crate) type Resolutions = Vec<(Binding, Ending)>;
 
 /// Returns the instructions that make `payments`, each with the ids of its payments.
@@ -20,7 +24,7 @@ pub(crate) fn group_payments(
     payments: Vec<(String, Instruction)>,
     uses_batches: bool,
     cosigner_count: usize,
-) -> Vec<(Instruction, Vec<String>)> {
+) -> Vec<Group> {
     let (mut groups, mut transfers) = (Vec::new(), BTreeMap::<AccountId, (Vec<_>, Vec<_>)>::new());
     for (payment_id, instruction) in payments {
         match instruction {
@@ -40,6 +44,17 @@ pub(crate) fn group_payments(
         }
     }
     groups
+}
+
+pub(crate) async fn sign_groups(wallet: &Wallet, groups: Vec<Group>) -> Result<Vec<Binding>, QueueError> {
+    let (instructions, id_lists): (Vec<_>, Vec<_>) = groups.into_iter().unzip();
+    let transactions = wallet.sign_instructions(instructions).await?;
+    let bindings = transactions.into_iter().zip(id_lists).map(|(transaction, payment_ids)| Binding {
+        transaction_id: transaction.id,
+        payment_ids,
+        encoding: transaction.bytes.into(),
+    });
+    Ok(bindings.collect())
 }
 
 pub(crate) fn decode_transaction(

@@ -10,14 +10,21 @@ use crate::database::Parameter::{self, Integer};
 use crate::database::Statement;
 
 impl Store {
-    /// Returns the store's marker and its first unchecked nonce. A store of 0.4.0 starts at `chain_nonce`.
-    pub(crate) async fn open_checkpoint(&self, chain_nonce: u64) -> Result<(u32, u64), QueueError> {
+    /// Returns the store's marker. A store of 0.4.0 gets one, and a checkpoint at `chain_nonce`.
+    pub(crate) async fn open_checkpoint(&self, chain_nonce: u64) -> Result<u32, QueueError> {
         loop {
             match self.0.fetch_rows::<(i64, i64)>(Statement::new("read_checkpoint", [])).await?.pop() {
-                Some((marker, nonce)) => return Ok((marker as u32, nonce as u64)),
+                Some((marker, _)) => return Ok(marker as u32),
                 None => self.0.execute_statement(build_checkpoint_insertion(chain_nonce)).await?,
             };
         }
+    }
+
+    /// Returns the first unchecked nonce.
+    pub(crate) async fn read_checkpoint(&self) -> Result<u64, QueueError> {
+        let row = self.0.fetch_rows::<(i64, i64)>(Statement::new("read_checkpoint", [])).await?.pop();
+        row.map(|(_, nonce)| nonce as u64)
+            .ok_or_else(|| QueueError::from_store("the checkpoint's row is missing"))
     }
 
     pub(crate) fn get_last_binding(&self) -> Option<Binding> {

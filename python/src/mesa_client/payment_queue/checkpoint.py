@@ -1,23 +1,25 @@
 """Stops the queue if its store has lost an executed transaction, as after a restore from a backup.
 
 All transactions of a store have its marker. The checkpoint is the wallet's nonce up to which the store is
-known to have each executed one. A new dispatcher proves the later nonces before it signs.
+known to have each executed one. A payment is sent, and the checkpoint is raised, past an unproven nonce only
+if that nonce follows the lease's barrier and the lease has not lapsed since the last check. The barrier is
+the lease's first executed transaction.
 """
 
 import asyncio
-import contextlib
 import logging
 import math
 import time
 from collections.abc import Callable, Iterable
 
 from ..errors import MesaError, RpcError
+from ..instructions import noop
 from ..models import is_trade_nonce
 from ..transactions import SignedTransaction, has_marker
 from ..wallet import Wallet
 from .errors import StoreIncompleteError
 from .progress import Progress
-from .round import decode_transaction
+from .round import MAX_NOOP_EXPONENT, Group, decode_transaction, sign_groups, submit_bindings
 from .store import Execution, Resolutions, Store
 
 _CONCURRENT_PROOFS = 64
@@ -85,84 +87,133 @@ async def _skip_pruned_nonces(
     return start
 
 
-async def _advance_checkpoint(
-    wallet: Wallet,
-    store: Store,
-    chain_nonce: int,
-    report_progress: Callable[[], None],
-    deadline: float = math.inf,
-) -> None:
-    """Checks the nonces from the checkpoint up to `chain_nonce`, and raises the checkpoint.
+class StoreCheck:
+    """The restore check of one lease."""
 
-    It returns early once a chunk ends after `deadline`.
-    """
-    _, start = await store.open_checkpoint(chain_nonce)
-    while start < chain_nonce:
-        end = min(start + _CONCURRENT_PROOFS, chain_nonce)
-        if await _check_nonces(wallet, store, range(start, end)) == end - start:
-            end = await _skip_pruned_nonces(wallet, store, end, chain_nonce, report_progress)
-        await store.raise_checkpoint(end)
-        report_progress()
-        if time.monotonic() >= deadline:
-            break
-        start = end
+    def __init__(self, wallet: Wallet, store: Store, progress: Progress, has_outcomes: asyncio.Event) -> None:
+        self._wallet, self._store, self._progress, self._has_outcomes = wallet, store, progress, has_outcomes
+        self._has_barrier, self._lock = False, asyncio.Lock()
 
+    async def start_check(self) -> None:
+        """Gives the wallet the store's marker, and checks the nonces from the checkpoint on."""
+        wallet, store = self._wallet, self._store
+        chain_nonce = await read_wallet_nonce(wallet)
+        wallet._marker = await store.open_checkpoint(chain_nonce)
+        if (binding := store.last_binding) and await store.find_missing_id([binding.transaction_id]):
+            # It may be pending. A worker of 0.4.0 also deletes a transaction that cannot execute.
+            resolution = await wallet.cancel_transaction(decode_transaction(wallet.client, binding))
+            if resolution.receipt and resolution.receipt.id == binding.transaction_id:
+                await _check_ids(store, [binding.transaction_id])
+            store.last_binding, chain_nonce = None, await read_wallet_nonce(wallet)
+        # A long backlog gets its barrier first, because a busy payer extends it during the proofs.
+        if not await self._advance_checkpoint(chain_nonce, self._report_progress, deadline=0):
+            await self.verify_store()
 
-async def check_store(wallet: Wallet, store: Store, signing_nonce: int, progress: Progress) -> None:
-    """Checks the nonces from the checkpoint on, and gives `wallet` the store's marker.
+    def _report_progress(self) -> None:
+        self._progress.finish_step()
+        self._progress.start_step()
 
-    `signing_nonce` is the proven wallet nonce with which `wallet` started.
-    """
-    chain_nonce = await read_wallet_nonce(wallet)
-    wallet._marker, _ = await store.open_checkpoint(chain_nonce)
-    if (binding := store.last_binding) and await store.find_missing_id([binding.transaction_id]):
-        # It may be pending. A worker of 0.4.0 also deletes a transaction that cannot execute.
-        resolution = await wallet.cancel_transaction(decode_transaction(wallet.client, binding))
-        if resolution.receipt and resolution.receipt.id == binding.transaction_id:
-            await _check_ids(store, [binding.transaction_id])
-        store.last_binding, chain_nonce = None, await read_wallet_nonce(wallet)
+    async def _advance_checkpoint(
+        self, chain_nonce: int, report_progress: Callable[[], None], deadline: float = math.inf
+    ) -> bool:
+        """Checks the nonces from the checkpoint up to `chain_nonce`, and raises the checkpoint.
 
-    def report_progress() -> None:
-        progress.finish_step()
-        progress.start_step()
+        Returns `False` if some remain after a chunk that ends after `deadline`.
+        """
+        wallet, store = self._wallet, self._store
+        start = await store.read_checkpoint()
+        while start < chain_nonce:
+            end = min(start + _CONCURRENT_PROOFS, chain_nonce)
+            if await _check_nonces(wallet, store, range(start, end)) == end - start:
+                end = await _skip_pruned_nonces(wallet, store, end, chain_nonce, report_progress)
+            await store.raise_checkpoint(end)
+            report_progress()
+            start = end
+            if time.monotonic() >= deadline:
+                break
+        return start >= chain_nonce
 
-    # A node can replay an old proof, and the first execution raises the checkpoint above `signing_nonce`.
-    await _advance_checkpoint(wallet, store, max(chain_nonce, signing_nonce), report_progress)
+    async def verify_store(self, first_group: Group | None = None) -> bool:
+        """Ensures that the store has each executed transaction of other leases.
 
+        It does no I/O unless the lease lacks its barrier or has lapsed. Returns whether it sent the barrier,
+        and so `first_group`, if there is one.
+        """
+        async with self._lock:
+            needs_barrier, has_lapsed = not self._has_barrier, self._progress.take_lapse()
+            if needs_barrier or has_lapsed:
+                self._progress.start_step()
+                min_nonce = await self._send_barrier(first_group) if needs_barrier else 0
+                chain_nonce = max(await read_wallet_nonce(self._wallet), min_nonce)
+                await self._advance_checkpoint(chain_nonce, self._report_progress)
+                self._progress.finish_step()
+                self._has_barrier = True
+        return needs_barrier
 
-async def check_round(wallet: Wallet, store: Store, resolutions: Resolutions) -> int:
-    """Checks the transactions that superseded those of a round, and returns the round's checkpoint.
+    async def _send_barrier(self, first_group: Group | None) -> int:
+        """Sends one round at a time until a transaction executes, and returns the nonce after it.
 
-    One of them can come from a worker that still runs on another copy of the store.
-    """
-    checked_nonce, superseded_nonces = 0, []
-    for binding, end in resolutions:
-        nonce = decode_transaction(wallet.client, binding).nonce
-        if not isinstance(end, Execution):
-            superseded_nonces += [nonce] if end.is_superseded else []
-        elif not is_trade_nonce(nonce):
-            checked_nonce = max(checked_nonce, nonce + 1)
-    await _check_nonces(wallet, store, superseded_nonces)
-    return checked_nonce
+        A node can replay the proof of an old nonce, but not that of a new transaction. Only the first round
+        has `first_group`, and the others have `noop`s.
+        """
+        wallet, noop_count = self._wallet, 1
+        while True:
+            start_time = time.monotonic()
+            self._progress.start_step()
+            bindings = await sign_groups(
+                wallet, [first_group] if first_group else [(noop(), [])] * noop_count
+            )
+            if not first_group:
+                noop_count = min(2 * noop_count, 1 << MAX_NOOP_EXPONENT)
+            elif not is_trade_nonce(nonce := decode_transaction(wallet.client, bindings[0]).nonce):
+                # The transaction can then execute only directly after the checked nonces.
+                await self._advance_checkpoint(nonce, self._report_progress)
+            await self._store.bind_payments(bindings)
+            resolutions = await submit_bindings(wallet, bindings)
+            end_nonce = await self.check_round(resolutions)
+            await self._store.record_resolutions(resolutions, end_nonce if first_group else 0)
+            self._has_outcomes.set()
+            self._progress.finish_round(time.monotonic() - start_time)
+            if any(isinstance(end, Execution) for _, end in resolutions):
+                return end_nonce
+            first_group = None
 
+    async def check_round(self, resolutions: Resolutions) -> int:
+        """Checks the transactions that superseded those of a round.
 
-async def follow_other_payers(wallet: Wallet, store: Store) -> None:
-    """Raises the checkpoint over other payers' nonces.
+        One of them can come from a worker that still runs on another copy of the store. Returns the wallet
+        nonce after the round's executed transactions, or 0.
+        """
+        end_nonce, superseded_nonces = 0, []
+        for binding, end in resolutions:
+            nonce = decode_transaction(self._wallet.client, binding).nonce
+            if not isinstance(end, Execution):
+                superseded_nonces += [nonce] if end.is_superseded else []
+            elif not is_trade_nonce(nonce):
+                end_nonce = max(end_nonce, nonce + 1)
+        await _check_nonces(self._wallet, self._store, superseded_nonces)
+        return end_nonce
 
-    Only this worker signs for the store during its lease, so they need a proof only until each forgotten
-    transaction of an earlier lease has executed or expired.
-    """
-    expiry_time, needs_proofs = time.monotonic() + wallet.client.endpoints.options.transaction_lifetime, True
-    # A busy payer outruns the proofs, and the next dispatcher would have to prove the backlog first.
-    deadline = expiry_time + 2 * _CHECKPOINT_SECONDS
-    while True:
-        await asyncio.sleep(_CHECKPOINT_SECONDS)
-        has_expired = time.monotonic() >= expiry_time
-        # After a failure, the next iteration or the next dispatcher covers more nonces.
-        with contextlib.suppress(MesaError):
-            nonce = await read_wallet_nonce(wallet)
-            if needs_proofs:
-                await _advance_checkpoint(wallet, store, nonce, lambda: None, deadline)
-                needs_proofs = not has_expired and time.monotonic() < deadline
-            else:
-                await store.raise_checkpoint(nonce)
+    async def follow_other_payers(self) -> None:
+        """Raises the checkpoint over other payers' nonces while no round does.
+
+        It proves all of them until each forgotten transaction of an earlier lease has executed or expired,
+        and then one chunk per interval. It skips the rest, because a busy payer outruns the proofs, and the
+        next dispatcher would have to prove the backlog before it signs.
+        """
+        lifetime = self._wallet.client.endpoints.options.transaction_lifetime
+        proof_deadline = time.monotonic() + lifetime + 2 * _CHECKPOINT_SECONDS
+        while True:
+            await asyncio.sleep(_CHECKPOINT_SECONDS)
+            if self._progress.has_open_step():
+                continue
+            deadline = proof_deadline if self._has_barrier else 0
+            try:
+                nonce = await read_wallet_nonce(self._wallet)
+                is_complete = await self._advance_checkpoint(nonce, lambda: None, deadline)
+            except MesaError:
+                # The next iteration or the next dispatcher covers more nonces.
+                continue
+            if not is_complete:
+                await self.verify_store()
+                await self._store.raise_checkpoint(nonce)

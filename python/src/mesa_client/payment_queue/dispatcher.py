@@ -7,11 +7,11 @@ import time
 
 from ..instructions import noop
 from ..wallet import Wallet
-from .checkpoint import check_round, check_store, follow_other_payers
+from .checkpoint import StoreCheck
 from .errors import StoreError
 from .intake import Intake, wait_for_event
 from .progress import Progress
-from .round import Group, group_payments, resolve_bindings, submit_bindings
+from .round import MAX_NOOP_EXPONENT, Group, group_payments, resolve_bindings, sign_groups, submit_bindings
 from .store import POLL_SECONDS, RETRY_DELAY_SECONDS, Binding, Execution, Store
 
 BATCH_RULES_VERSION = 5
@@ -26,7 +26,6 @@ _ROUND_SECONDS = 0.008
 """The shortest time between two rounds."""
 _IDLE_POLL_SECONDS = 0.02
 """That of a dispatcher that has had no payment for 64 times as long, and of a worker without the lease."""
-_MAX_NOOP_EXPONENT = 6
 
 _logger = logging.getLogger(__package__)
 
@@ -89,7 +88,9 @@ class Dispatcher:
             if stall := self._progress.describe_stall():
                 await self._store.report_error(stall)
             else:
+                start_time = time.time()
                 await self._store.renew_lease()
+                self._progress.record_renewal(start_time)
 
     def _take_noop_count(self) -> int:
         """A busy payer on the wallet almost always has the next nonce pending.
@@ -99,7 +100,7 @@ class Dispatcher:
         if not self._has_unbound_payment:
             return 0
         self._has_unbound_payment, self._retry_count = False, self._retry_count + 1
-        return (1 << min(self._retry_count - 1, _MAX_NOOP_EXPONENT)) - 1
+        return (1 << min(self._retry_count - 1, MAX_NOOP_EXPONENT)) - 1
 
     async def _dispatch_payments(self, tasks: asyncio.TaskGroup) -> None:
         """Resolves what earlier dispatchers have left, and then starts rounds."""
@@ -107,8 +108,9 @@ class Dispatcher:
         info = await self._wallet.client._read_signing_wallet(self._wallet.id)
         wallet, store = self._wallet._copy_for_sequence(self._wallet._uses_trade_nonces, info), self._store
         await store.record_resolutions(await resolve_bindings(wallet, await store.read_open_bindings()))
-        await check_store(wallet, store, info.nonce, self._progress)
-        tasks.create_task(follow_other_payers(wallet, store))
+        check = StoreCheck(wallet, store, self._progress, self._intake.has_work)
+        await check.start_check()
+        tasks.create_task(check.follow_other_payers())
         self._progress.finish_step()
         cosigner_count, round_time = len(wallet._cosigners) + (wallet._sponsor is not None), time.monotonic()
         round_sizes: dict[asyncio.Task[None], int] = {}
@@ -124,25 +126,28 @@ class Dispatcher:
                 time.monotonic(),
                 await self.read_rules_version() >= BATCH_RULES_VERSION,
             )
-            groups: list[Group] = [(noop(), [])] * self._take_noop_count()
-            groups += group_payments(rows, cosigner_count, uses_batches=uses_batches)
-            transactions = await wallet.sign_instructions(instruction for instruction, _ in groups)
-            bindings = [
-                Binding(transaction.id, payment_ids, transaction.encoding)
-                for transaction, (_, payment_ids) in zip(transactions, groups, strict=True)
-            ]
+            groups = group_payments(rows, cosigner_count, uses_batches=uses_batches)
+            if await check.verify_store(groups[0]):
+                self._progress.finish_step()
+                continue
+            noops: list[Group] = [(noop(), [])] * self._take_noop_count()
+            bindings = await sign_groups(wallet, noops + groups)
             await store.bind_payments(bindings)
-            task = tasks.create_task(self._finish_round(wallet, bindings, round_time))
+            # The lease may have lapsed before that commit.
+            await check.verify_store()
+            task = tasks.create_task(self._finish_round(wallet, check, bindings, round_time))
             round_sizes[task] = max(len(bindings), len(rows) * _MAX_OPEN_TRANSACTIONS // _MAX_OPEN_PAYMENTS)
             task.add_done_callback(round_sizes.pop)
             await asyncio.sleep(round_time + _ROUND_SECONDS - time.monotonic())
 
-    async def _finish_round(self, wallet: Wallet, bindings: list[Binding], start_time: float) -> None:
+    async def _finish_round(
+        self, wallet: Wallet, check: StoreCheck, bindings: list[Binding], start_time: float
+    ) -> None:
         resolutions = await submit_bindings(wallet, bindings)
         executions = [isinstance(end, Execution) for binding, end in resolutions if binding.payment_ids]
         self._has_unbound_payment |= not all(executions)
         if any(executions):
             self._retry_count = 0
-        await self._store.record_resolutions(resolutions, await check_round(wallet, self._store, resolutions))
+        await self._store.record_resolutions(resolutions, await check.check_round(resolutions))
         self._progress.finish_round(time.monotonic() - start_time)
         self._intake.has_work.set()

@@ -16,6 +16,8 @@ from .terms import PaymentRow
 
 _TRANSFER = struct.Struct("<xIIQx")
 """The tag, the two accounts, the amount and the length of the reference."""
+MAX_NOOP_EXPONENT = 6
+"""A round has at most 2 to this power `noop`s."""
 
 Group = tuple[Instruction, list[str]]
 """An instruction with the ids of its payments."""
@@ -36,6 +38,14 @@ def group_payments(rows: list[PaymentRow], cosigner_count: int, *, uses_batches:
         for batch in split_payments(from_account, payments.values(), cosigner_count + 1):
             groups.append((batch, list(itertools.islice(payment_ids, count_payments(batch)))))
     return groups
+
+
+async def sign_groups(wallet: Wallet, groups: list[Group]) -> list[Binding]:
+    transactions = await wallet.sign_instructions(instruction for instruction, _ in groups)
+    return [
+        Binding(transaction.id, payment_ids, transaction.encoding)
+        for transaction, (_, payment_ids) in zip(transactions, groups, strict=True)
+    ]
 
 
 def decode_transaction(client: Client, binding: Binding) -> SignedTransaction:

@@ -164,11 +164,17 @@ class Store:
             raise StoreIncompleteError(state.missing_transaction_id)
         return state
 
-    async def open_checkpoint(self, chain_nonce: int) -> tuple[int, int]:
-        """Returns the marker and the first unchecked nonce. A store of 0.4.0 starts at `chain_nonce`."""
+    async def open_checkpoint(self, chain_nonce: int) -> int:
+        """Returns the store's marker. A store of 0.4.0 gets one, and a checkpoint at `chain_nonce`."""
         while not (rows := await self.database.fetch_rows("read_checkpoint")):
             await self.database.execute_statement("insert_checkpoint", generate_salt(), chain_nonce)
-        return rows[0][0], rows[0][1]
+        return int(rows[0][0])
+
+    async def read_checkpoint(self) -> int:
+        """Returns the first unchecked nonce."""
+        if not (rows := await self.database.fetch_rows("read_checkpoint")):
+            raise StoreError("the checkpoint's row is missing")
+        return int(rows[0][1])
 
     def _get_last_id(self) -> str:
         return self.last_binding.transaction_id if self.last_binding else _CHECKPOINT_ID
