@@ -1,5 +1,7 @@
 //! A worker that pays from alice's wallet, for `python/tests/test_queue_scenarios.py`. `python/tests/queue_worker.py` is
 //! the same worker in Python, and describes the arguments, the input and the output.
+//!
+//! For `test_queue_faults.py`, `MESA_TEST_PARTIES` is `[chain_id, from, to]`, and the worker then trusts no node.
 
 use std::time::Duration;
 
@@ -7,7 +9,7 @@ use anyhow::Context;
 use mesa_client::{Client, ClientOptions, Wallet};
 use mesa_crypto::KeyFile;
 use mesa_queue::{PaymentQueue, QueueOptions};
-use mesa_types::{AccountId, Instruction, Leg, Reference, ShortList};
+use mesa_types::{AccountId, ChainId, Instruction, Leg, Reference, ShortList};
 use serde_json::json;
 
 async fn run_worker(arguments: &[String]) -> anyhow::Result<()> {
@@ -18,11 +20,14 @@ async fn run_worker(arguments: &[String]) -> anyhow::Result<()> {
     let timeout = Duration::from_secs(120);
     let lifetime = std::env::var("MESA_TEST_LIFETIME_SECONDS")
         .map_or(Ok(timeout), |text| text.parse().map(Duration::from_secs))?;
+    let parties = std::env::var("MESA_TEST_PARTIES").unwrap_or("[null, 4, 7]".into());
+    let (chain_id, from, to): (Option<ChainId>, AccountId, AccountId) = serde_json::from_str(&parties)?;
     let options = ClientOptions {
+        chain_id,
         outcome_timeout: timeout,
         retry_timeout: timeout,
         transaction_lifetime: lifetime,
-        trusts_node: true,
+        trusts_node: chain_id.is_none(),
         ..ClientOptions::default()
     };
     let client = Client::connect(&Vec::from_iter(address.split(',')), options).await?;
@@ -40,8 +45,7 @@ async fn run_worker(arguments: &[String]) -> anyhow::Result<()> {
     for line in std::io::stdin().lines() {
         let payments: Vec<(String, u64, bool)> = serde_json::from_str(&line?)?;
         let calls = payments.into_iter().map(async |(payment_id, amount, is_settlement)| {
-            let (leg, reference) =
-                (Leg { from: AccountId(4), to: AccountId(7), amount }, Reference::default());
+            let (leg, reference) = (Leg { from, to, amount }, Reference::default());
             let instruction = match is_settlement {
                 true => Instruction::Settle {
                     legs: ShortList::try_from_iter([leg]).expect("one leg fits"),
