@@ -62,8 +62,9 @@ impl Simulation {
                     LogEntry::Proposal(proposal) => proposal.block.get_payload().len() as u32,
                     _ => 0,
                 };
-                let write_duration =
-                    self.scenario.costs.payload.fsync * entries.iter().map(get_payload_bytes).sum();
+                let byte_count: u32 = entries.iter().map(get_payload_bytes).sum();
+                self.report.logged_byte_count += u64::from(byte_count);
+                let write_duration = self.scenario.costs.payload.fsync * byte_count;
                 entries.into_iter().for_each(|entry| disk.append_record(entry));
                 // Batches that queue behind an fsync share the next one.
                 if running.disk_busy_until <= self.now + running.fsync_delay {

@@ -33,6 +33,8 @@ pub struct Report {
     pub relayed_shard_count: u64,
     /// The length of all frames.
     pub sent_byte_count: u64,
+    /// The length of the payloads that all processes have logged.
+    pub logged_byte_count: u64,
     /// The number of connections outside the overlay's grid.
     pub dialed_connection_count: usize,
     /// The number of times that a process rebuilt a proposal from shards.

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use mesa_types::transaction::MAX_TRANSACTION_BYTES;
 use mesa_types::{Block, BlockId, Slot, ValidatorId};
 use rustc_hash::FxHashMap;
 
@@ -22,6 +23,8 @@ use crate::window::{
 /// Beyond this many unconfirmed blocks a leader proposes only its first slot. Every window then times out, and W3
 /// slows the chain to one block per maximum timeout, which bounds memory while finalization is blocked.
 const MAX_STREAMED_DEPTH: u64 = 256;
+/// A probe (P8) holds any one transaction with its length.
+const MAX_PROBE_BYTES: usize = MAX_TRANSACTION_BYTES + size_of::<u16>();
 const VIEW_LEADER_COUNT: usize = 4;
 const VIEW_WINDOW_COUNT: u64 = 24;
 
@@ -218,7 +221,7 @@ impl Core {
         {
             let parent = self.tree.get(draft.block_id?)?;
             let depth = parent.height.saturating_sub(self.tree.get_confirmed_tip().height);
-            return (parent.is_viable && depth < MAX_STREAMED_DEPTH)
+            return (parent.is_viable && depth < MAX_STREAMED_DEPTH && !self.is_pending_probe(parent))
                 .then_some((get_next_slot(draft.slot), parent)); // P1
         }
         let certified = self.tree.get(self.state.highest_certificate.get_block_id()); // P2
@@ -294,7 +297,8 @@ impl Core {
         let max_payload_bytes = if timing.must_be_empty || self.faults.is_active(|faults| faults.censor) {
             0
         } else {
-            self.tree.get_payload_limit(height, confirmed_height)
+            let limit = self.tree.get_payload_limit(height, confirmed_height);
+            if self.needs_probe(parent) { limit.min(MAX_PROBE_BYTES) } else { limit }
         };
         (
             BlockTemplate {

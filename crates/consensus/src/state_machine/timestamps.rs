@@ -1,4 +1,4 @@
-//! Dates our blocks (P6, P7), and gathers the facts by which the others' timestamps are judged (A4, U5).
+//! Dates our blocks (P6 to P8), and gathers the facts by which the others' timestamps are judged (A4, U5).
 //!
 //! Before rules version 5, A4 and P6 apply to the headers' timestamps too, but not B5. A leader then rounds its
 //! timestamp up to an even number, and does not repeat one that is over the tolerance ahead.
@@ -21,6 +21,11 @@ use crate::window::{get_next_slot, get_window, is_first_slot};
 /// After this many TIMEOUTs without a confirmation, a window starts with a fallback block (P6). Dead leaders rarely
 /// cause as many, and the block then delays transactions by one slot.
 const FALLBACK_TIMEOUT_COUNT: u32 = 5;
+/// After this many windows that added only fallback blocks, a leader packs only a probe (P8). A shorter run could be that
+/// of faulty leaders.
+const PROBING_WINDOW_COUNT: usize = 8;
+/// Limits the search for those windows. A leader whose clock is behind adds a window of empty blocks that repeat the time.
+const MAX_PROBING_DEPTH: usize = 64;
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
@@ -48,6 +53,11 @@ pub(super) struct BlockTiming {
     pub rules_version: u8,
     pub timestamp_ms: u64,
     pub must_be_empty: bool,
+}
+
+/// Whether `node` passes A4 on every clock, like a fallback block.
+fn is_clock_independent(node: &Node) -> bool {
+    node.repeats_timestamp && node.get_payload_length() == 0
 }
 
 /// Whether a child of `parent` with `rules_version` is the first block whose time is not a median.
@@ -142,11 +152,27 @@ impl Core {
 
     /// Once a window has ended with its fallback block, the next one starts with another.
     fn needs_fallback_block(&self, slot: Slot, parent: &Node) -> bool {
-        let follows_fallback = parent.repeats_timestamp
-            && parent.get_payload_length() == 0
-            && is_first_slot(parent.slot)
-            && get_next_slot(parent.slot) < slot;
+        let follows_fallback =
+            is_clock_independent(parent) && is_first_slot(parent.slot) && get_next_slot(parent.slot) < slot;
         is_first_slot(slot) && (follows_fallback || self.timer.get_backoff_steps() >= FALLBACK_TIMEOUT_COUNT)
+    }
+
+    /// P8: whether the chain of `node` shows that no quorum accepts the leaders' timestamps. Every validator would store each
+    /// refused block, and so the whole backlog once per window.
+    pub(super) fn needs_probe(&self, node: &Node) -> bool {
+        let ancestors = self.tree.iter_ancestors(node).take(MAX_PROBING_DEPTH);
+        let follows_gap = |node: &&Node| {
+            self.tree.get(node.parent_id).is_some_and(|parent| get_next_slot(parent.slot) < node.slot)
+        };
+        ancestors.take_while(|node| is_clock_independent(node)).filter(follows_gap).count()
+            >= PROBING_WINDOW_COUNT
+    }
+
+    /// P8: whether `node` is a probe that no quorum has accepted yet.
+    pub(super) fn is_pending_probe(&self, node: &Node) -> bool {
+        !is_clock_independent(node)
+            && !self.certificates.is_certified(node)
+            && self.tree.get(node.parent_id).is_some_and(|parent| self.needs_probe(parent))
     }
 
     /// A4 and U5.

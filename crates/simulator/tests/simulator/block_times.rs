@@ -154,6 +154,38 @@ fn a_leader_whose_clock_is_ahead_dates_its_blocks_by_the_chain() {
     assert_eq!(count_refusals(&simulation), refusal_count);
 }
 
+/// Every validator stores the blocks that it refuses, so each window would add the whole backlog to its log.
+#[test]
+fn leaders_do_not_repeat_a_backlog_while_clocks_lack_a_quorum() {
+    const BLOCK_BYTES: u64 = 200_000;
+    for (error_ms, wrong_count) in [(HOUR_MS, 2), (-HOUR_MS, 2), (HOUR_MS, 1), (-HOUR_MS, 1)] {
+        let mut simulation = Simulation::new(Scenario {
+            max_block_bytes: BLOCK_BYTES as u32,
+            padded_block_bytes: BLOCK_BYTES as usize,
+            ..Scenario::new(3, 4)
+        });
+        run_for(&mut simulation, 300);
+        simulation.inject_fault(Fault::Kill(Vec::from_iter(wrong_count..2))).unwrap();
+        (0..wrong_count).for_each(|process| simulation.set_clock_error(process, error_ms));
+        restart_processes(&mut simulation, 0..wrong_count);
+        run_for(&mut simulation, 8_000);
+        let get_progress = |simulation: &Simulation| {
+            (simulation.get_report().logged_byte_count, simulation.get_status(3).unwrap().window)
+        };
+        let (first_byte_count, first_window) = get_progress(&simulation);
+        assert_eq!(count_payments(&mut simulation, 4_000), 0);
+        let (byte_count, window) = get_progress(&simulation);
+        let bytes_per_window = (byte_count - first_byte_count) / (window - first_window);
+        assert!(
+            bytes_per_window < BLOCK_BYTES / 4,
+            "bytes_per_window is {bytes_per_window} with {wrong_count} clocks that differ by {error_ms} ms"
+        );
+        (0..wrong_count).for_each(|process| simulation.set_clock_error(process, 0));
+        run_for(&mut simulation, 1_000);
+        assert!(count_payments(&mut simulation, 1_000) > 0, "{wrong_count} clocks differed by {error_ms} ms");
+    }
+}
+
 #[test]
 fn clocks_without_a_quorum_stop_payments_but_not_finalization() {
     let mut simulation = Simulation::new(Scenario::new(3, 4));
