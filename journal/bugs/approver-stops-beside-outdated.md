@@ -6,3 +6,6 @@
 That is the command's default. Enforcing it in consensus would let any one validator block every upgrade by claiming to be outdated, which is the case that `--allow-outdated` exists for.
 
 **Test.** `known_issue_an_approver_that_stops_beside_an_outdated_validator_stops_the_ledger`.
+
+**Failed attempt.** We let a leader raise the version only once every member had approved it. The test's ledger then never activated the version, and three tests of the activation beside an outdated or stopped validator failed.
+Returning to the old version after the stop cannot work either: the outdated validator would have to execute the confirmed blocks of the new one.

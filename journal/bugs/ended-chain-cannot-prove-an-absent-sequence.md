@@ -10,3 +10,5 @@ A mark in the wallet's record needs a new rules version, and would not help a ch
 **Test.** `an_unsent_first_revocation_resolves_after_a_recovery` shows both cases.
 
 **Second reading.** A model tester agreed for proofs of the ended chain, and named two untried alternatives. The successor's `genesis.snapshot` has the whole table. And a sequence that the wallet opens on the successor, at an index beyond the old table's length, would prove the absence.
+
+Neither was built, and both were judged only by reading. `genesis.snapshot` holds every balance, so only operators have it, and they can already pass `--trust-node` to their own sealed archive. The index needs a new transaction of the wallet's owner on the successor, whereas a resolution needs no key and sends nothing.

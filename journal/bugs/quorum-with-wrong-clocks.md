@@ -11,3 +11,5 @@ Both need a source of time outside the validators' hosts.
 **Test.** `payments_continue_after_a_quorum_has_started_with_clocks_that_are_ahead`.
 
 **Second reading.** A model tester agreed for a start with wrong clocks. The pause is a trade-off instead: validators can see their clocks step, and could hold payments back, but a common wrong step would then stop the ledger.
+
+**Failed attempt.** We kept a leader's blocks empty while it ignores a forward step. `a_common_step_is_ignored` then failed: one wrong step of a shared time server stopped all payments. It would also leave the payments between the pause and the clock's correction misdated, because no step is visible yet.
