@@ -176,7 +176,10 @@ fn main() -> ExitCode {
     {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}{}", wallet::network::get_option_hint(&error));
+            output::print_diagnostic(format_args!(
+                "error: {error:#}{}",
+                wallet::network::get_option_hint(&error)
+            ));
             ExitCode::FAILURE
         }
     }

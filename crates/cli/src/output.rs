@@ -25,6 +25,12 @@ pub fn escape_json(json: &str) -> String {
     escaped
 }
 
+/// Writes a line to the standard error, and ignores a failure, such as that of a full disk. A report whose loss must stop
+/// the command uses `eprintln!`, which panics.
+pub fn print_diagnostic(message: impl std::fmt::Display) {
+    writeln!(std::io::stderr(), "{message}").ok();
+}
+
 impl OutputFormat {
     /// Prints `value` as JSON, or the result of `format_text`.
     pub fn print_result(

@@ -6,12 +6,12 @@ use anyhow::{Context, bail};
 use mesa_api::methods::GetSlot;
 use mesa_api::{Commitment, ErrorCode, EventInfo, ReadOptions, TransactionRecord, WalletAddress};
 use mesa_client::{Client, Outcome, SignedTransaction};
-use mesa_types::{Code, Envelope, Slot, TransactionId};
+use mesa_types::{Code, Envelope, Instruction, PublicKey, Slot, Transaction, TransactionId};
 
 use super::catalog::Catalog;
 use super::format::{describe_failed_payments, format_events};
 use super::journal::{Journal, StateDirectory};
-use crate::output::OutputFormat;
+use crate::output::{OutputFormat, print_diagnostic};
 
 /// Twice the usual distance from the finalized slot to the confirmed one.
 const MAX_UNFINALIZED_SLOTS: u64 = 64;
@@ -35,7 +35,7 @@ pub struct ExecutionReport {
     #[serde(skip)]
     outcome: Outcome,
     #[serde(skip)]
-    journal: Journal,
+    journal: Option<Journal>,
     #[serde(skip)]
     envelope: Envelope,
     #[serde(skip)]
@@ -64,6 +64,20 @@ pub fn get_outcome_name(outcome: &Outcome) -> &'static str {
         Outcome::Expired => "expired",
         Outcome::Refused(_) => "refused",
     }
+}
+
+/// Whether repeating `instruction` changes nothing. These include cancellations and revocations, which must wait neither
+/// for another command nor for disk space.
+pub fn is_idempotent(instruction: &Instruction) -> bool {
+    matches!(
+        instruction,
+        Instruction::CancelOrder { .. }
+            | Instruction::ReduceOrder { .. }
+            | Instruction::ReplaceQuotes { .. }
+            | Instruction::ScheduleCancel { .. }
+            | Instruction::RevokeTradeKey { .. }
+            | Instruction::SetTradeKey { key: PublicKey::ZERO }
+    )
 }
 
 /// Suggests the command that removes the cause of a failure.
@@ -101,17 +115,30 @@ impl ExecutionReport {
     ) -> anyhow::Result<Self> {
         let (id, wallet) = (transaction.id, transaction.envelope.wallet);
         let repeated_ids = state.list_repeated_ids(client, &transaction).await.context("nothing was sent")?;
-        let (journal, is_retry) =
-            state.record_transaction(&transaction, repeated_ids).context("nothing was sent")?;
-        state.remove_repeated(client, wallet, journal.get_state(), None).await;
-        eprintln!("Submitting transaction {id}");
+        let (journal, is_retry) = match state.record_transaction(&transaction, repeated_ids) {
+            Ok((journal, is_retry)) => {
+                state.remove_repeated(client, wallet, journal.get_state(), None).await;
+                (Some(journal), is_retry)
+            }
+            Err(error) if is_idempotent(&Transaction::decode(&transaction.bytes)?.body.instruction) => {
+                print_diagnostic(format_args!("warning: the transaction is not recorded: {error:#}"));
+                // Only a journal shows that no earlier command has sent a draft.
+                (None, is_draft)
+            }
+            Err(error) => return Err(error.context("nothing was sent")),
+        };
+        print_diagnostic(format_args!("Submitting transaction {id}"));
+        let has_journal = journal.is_some();
         let report =
             Self::wait_for_outcome(client, &transaction, commitment, is_retry, is_draft, journal).await;
-        let report = report.with_context(|| {
-            format!("the transaction is unresolved; do not pay again, and run `mesa resolve {id}`")
+        let report = report.with_context(|| match has_journal {
+            true => format!("the transaction is unresolved; do not pay again, and run `mesa resolve {id}`"),
+            false => "the transaction is unresolved; repeat the command".into(),
         })?;
         if let Some(record) = &report.record {
-            state.remove_repeated(client, wallet, report.journal.get_state(), Some(record.slot)).await;
+            if let Some(journal) = &report.journal {
+                state.remove_repeated(client, wallet, journal.get_state(), Some(record.slot)).await;
+            }
             state.write_last_slot(wallet, record.slot);
             state.log_nonce(record);
         }
@@ -124,7 +151,7 @@ impl ExecutionReport {
         commitment: Commitment,
         is_retry: bool,
         is_draft: bool,
-        journal: Journal,
+        journal: Option<Journal>,
     ) -> anyhow::Result<Self> {
         let (id, transactions) = (transaction.id, std::slice::from_ref(transaction));
         let start = Instant::now();
@@ -196,7 +223,9 @@ impl ExecutionReport {
         if self.record.is_some() {
             state.remove_unproven(&self.envelope);
         }
-        self.journal.mark_reported(state);
+        if let Some(journal) = self.journal {
+            journal.mark_reported(state);
+        }
     }
 
     /// Records that transaction `id` revoked the trade key before this one was signed.
@@ -239,10 +268,14 @@ impl ExecutionReport {
             state.remove_unproven(&self.envelope);
         }
         if !self.is_proven {
-            self.journal.mark_unproven(state);
+            if let Some(journal) = self.journal {
+                journal.mark_unproven(state);
+            }
             bail!("a validator reports that the transaction had no effect: {}", self.outcome);
         }
-        self.journal.mark_reported(state);
+        if let Some(journal) = self.journal {
+            journal.mark_reported(state);
+        }
         if let Some(failures) =
             self.record.as_ref().and_then(|record| describe_failed_payments(&record.receipt))
         {

@@ -7,11 +7,11 @@ use futures_util::future::try_join_all;
 use mesa_api::methods::GetSlot;
 use mesa_api::{AssetInfo, Commitment, ReadOptions};
 use mesa_client::{Client, SignedTransaction, Wallet};
-use mesa_types::{AccountId, Instruction, PublicKey, Transaction, WalletId};
+use mesa_types::{AccountId, Instruction, Transaction, WalletId};
 
 use super::arguments::parse_duration;
 use super::catalog::{Catalog, find_verified_account};
-use super::execution_report::ExecutionReport;
+use super::execution_report::{ExecutionReport, is_idempotent};
 use super::journal::StateDirectory;
 use super::keys::{IdPolicy, WalletArgument, read_cosigner, read_wallet_key};
 use super::network::{CommitmentArgument, NetworkArguments};
@@ -123,16 +123,7 @@ impl Sender {
     }
 
     pub async fn submit_instruction(&self, instruction: Instruction) -> anyhow::Result<ExecutionReport> {
-        // Repeating these changes nothing, and a cancellation or a revocation must never be delayed.
-        let is_idempotent = matches!(
-            instruction,
-            Instruction::CancelOrder { .. }
-                | Instruction::ReduceOrder { .. }
-                | Instruction::ReplaceQuotes { .. }
-                | Instruction::ScheduleCancel { .. }
-                | Instruction::RevokeTradeKey { .. }
-                | Instruction::SetTradeKey { key: PublicKey::ZERO }
-        );
+        let is_idempotent = is_idempotent(&instruction);
         if !is_idempotent {
             self.state
                 .check_repetition(self.get_client(), self.wallet.get_id(), &instruction, None, None)

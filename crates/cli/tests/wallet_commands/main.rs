@@ -9,6 +9,7 @@ mod exports;
 mod failover;
 mod faulty_validators;
 mod freezes;
+mod full_disk;
 mod holds;
 mod interruptions;
 mod later_versions;
