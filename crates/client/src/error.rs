@@ -77,6 +77,12 @@ impl ClientError {
         matches!(self, Self::InvalidResponse(_) | Self::InvalidProof(_))
     }
 
+    /// Whether the nodes lack the requested history, and none that may have it was unavailable.
+    pub fn is_history_gap(&self) -> bool {
+        matches!(self, Self::Rpc(error)
+            if error.get_name() == ErrorCode::HistoryUnavailable && error.data.retry_after_ms.is_none())
+    }
+
     /// Whether waiting cannot help once every validator has been tried.
     pub(crate) fn is_permanent(&self) -> bool {
         self.is_contradiction() || matches!(self, Self::Rpc(error) if error.data.is_permanent == Some(true))

@@ -61,8 +61,24 @@ pub(crate) fn compute_deadline(timeout: Duration) -> Instant {
 }
 
 /// Returns the most informative of `errors`, which several nodes returned for one request.
+///
+/// Missing history gets a `retry_after_ms` if a node that may have it was unavailable.
 pub(crate) fn select_error(errors: Vec<ClientError>) -> ClientError {
-    errors.into_iter().max_by_key(rank_error).expect("each attempt has failed")
+    let lacks_history = |error: &ClientError| error.get_code() == Some(ErrorCode::HistoryUnavailable);
+    let outage = errors.iter().find(|error| {
+        matches!(error, ClientError::Transport { .. } | ClientError::Rpc(_))
+            && error.is_retryable()
+            && !lacks_history(error)
+    });
+    let outage = outage.map(ToString::to_string);
+    let mut selected = errors.into_iter().max_by_key(rank_error).expect("each attempt has failed");
+    if let Some(outage) = outage.filter(|_| lacks_history(&selected) && !selected.is_permanent())
+        && let ClientError::Rpc(error) = &mut selected
+    {
+        error.message += &format!("; another node may have it, but is unavailable: {outage}");
+        error.data.retry_after_ms = Some(RETRY_DELAY.as_millis() as u64);
+    }
+    selected
 }
 
 /// Orders the errors of several nodes: a contradiction precedes an RPC error, and that a transport error. Callers act on

@@ -18,7 +18,7 @@ use mesa_types::ChainId;
 
 use self::cursor_file::CursorFile;
 use self::customers::{describe_removal, find_former_customers};
-use crate::output::{OutputFormat, escape_json};
+use crate::output::{OutputFormat, escape_json, print_diagnostic};
 use crate::wallet::catalog::Catalog;
 use crate::wallet::keys::{WalletArgument, parse_wallet};
 use crate::wallet::network::NetworkArguments;
@@ -122,7 +122,9 @@ async fn export_postings(arguments: PostingsArguments, format: OutputFormat) -> 
         if let Some(guardian) = filter.guardian.filter(|_| is_complete || is_check_due) {
             match find_former_customers(&client, guardian, &customers).await {
                 Err(error) if arguments.follow && error.is_retryable() => {
-                    eprintln!("warning: cannot check the customers' guardians yet: {error}");
+                    print_diagnostic(format_args!(
+                        "warning: cannot check the customers' guardians yet: {error}"
+                    ));
                 }
                 result => former_customers = result.context("cannot check the customers' guardians")?,
             }
@@ -137,9 +139,12 @@ async fn export_postings(arguments: PostingsArguments, format: OutputFormat) -> 
                 if arguments.follow
                     && error.is_retryable()
                     && !error.is_contradiction()
-                    && error.get_code() != Some(ErrorCode::HistoryUnavailable) =>
+                    && !error.is_history_gap() =>
             {
-                eprintln!("warning: waiting for a node at height {}: {error}", cursor.height);
+                print_diagnostic(format_args!(
+                    "warning: waiting for a node at height {}: {error}",
+                    cursor.height
+                ));
                 continue;
             }
             batch => (batch?, Vec::new()),

@@ -4,6 +4,7 @@ use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
+use mesa_api::{ErrorCode, RpcError};
 use serde_json::{Value, json};
 
 use crate::proxy::{Alteration, Faults, Proxy};
@@ -148,7 +149,8 @@ fn interrupt_follower(alteration: Option<(&'static str, Alteration)>) -> String 
     events.next().unwrap().unwrap();
     let terminate_subscription: Alteration = |message| {
         let data = json!({ "name": "history_unavailable", "prunedTimestampMs": 1 });
-        let error = json!({ "code": mesa_api::ErrorCode::HistoryUnavailable as i32, "message": "pruned", "data": data });
+        let error =
+            json!({ "code": ErrorCode::HistoryUnavailable as i32, "message": "pruned", "data": data });
         *message = json!({ "method": "termination", "params": { "subscription": 0, "error": error } });
     };
     let response_alteration = Some(("subscription", terminate_subscription));
@@ -195,4 +197,48 @@ fn following_order_events_outlasts_an_outage() {
     assert!(events.next().unwrap().unwrap().contains("order 2 "));
     child.kill().unwrap();
     child.wait().unwrap();
+}
+
+#[test]
+fn followers_wait_for_an_unavailable_node_while_another_has_pruned_the_history() {
+    let shell = Shell::start(1);
+    shell.run_text("order deposit --key alice --amount 100");
+    let place_order = |id: u32| {
+        shell.run_text(&format!("order place --key alice --side buy --quantity 1 --price 10 --id {id}"))
+    };
+    place_order(1);
+    let [pruning, complete] = [(); 2].map(|()| Proxy::start(&shell.cluster.get_rpc_address(0), None));
+    let rpc = format!("--rpc {},{}", pruning.address, complete.address);
+    let mut children = ["export postings", "order events alice"].map(|arguments| {
+        let mut command = shell.build_command(&format!("{arguments} --follow --after-height 0 {rpc}"));
+        command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+    });
+    let mut outputs = children.each_mut().map(|child| BufReader::new(child.stdout.take().unwrap()).lines());
+    outputs.iter_mut().for_each(|lines| _ = lines.next().unwrap().unwrap());
+    fn terminate_subscription(message: &mut Value, code: ErrorCode) {
+        let mut error = RpcError::new(code, "the subscription has ended");
+        error.data.pruned_timestamp_ms = (code == ErrorCode::HistoryUnavailable).then_some(1);
+        let params = json!({ "subscription": message["params"]["subscription"], "error": error });
+        *message = json!({ "method": "termination", "params": params });
+    }
+    let alterations: [Alteration; 2] = [
+        |message| terminate_subscription(message, ErrorCode::HistoryUnavailable),
+        |message| terminate_subscription(message, ErrorCode::CatchingUp),
+    ];
+    for (proxy, alter) in [&pruning, &complete].into_iter().zip(alterations) {
+        proxy.set_faults(Faults { response_alteration: Some(("subscription", alter)), ..Faults::default() });
+    }
+    let messages = children
+        .each_mut()
+        .map(|child| BufReader::new(child.stderr.take().unwrap()).lines().next().unwrap().unwrap());
+    assert!(messages.iter().all(|message| message.starts_with("warning: waiting")), "{messages:?}");
+    complete.set_faults(Faults::default());
+    place_order(777);
+    shell.run_text("transfer --key alice --to bob --amount 1 --reference INV-777");
+    for ((mut lines, mut child), expected) in outputs.into_iter().zip(children).zip(["INV-777", "order 777 "])
+    {
+        assert!(lines.any(|line| line.unwrap().contains(expected)), "no line has {expected}");
+        child.kill().unwrap();
+        child.wait().unwrap();
+    }
 }

@@ -7,7 +7,7 @@ use mesa_api::{Commitment, MarketSeat, Notification, Topic, Update};
 use mesa_client::{ClientError, Cursor};
 use mesa_types::{BlockId, ChainId, MarketId};
 
-use crate::output::OutputFormat;
+use crate::output::{OutputFormat, print_diagnostic};
 use crate::wallet::catalog::Catalog;
 use crate::wallet::format::{escape_for_terminal, format_name};
 use crate::wallet::keys::OwnerArguments;
@@ -75,7 +75,7 @@ impl super::Arguments {
                 let mut notification = match subscription.receive_notification().await {
                     Err(error) if arguments.follow && is_outage(&error) => {
                         if !std::mem::replace(&mut is_interrupted, true) {
-                            eprintln!("warning: waiting for a validator: {error}");
+                            print_diagnostic(format_args!("warning: waiting for a validator: {error}"));
                         }
                         continue;
                     }
@@ -118,7 +118,7 @@ impl super::Arguments {
 fn is_outage(error: &ClientError) -> bool {
     match error {
         ClientError::WrongChain { .. } => false,
-        ClientError::Rpc(error) if error.data.pruned_timestamp_ms.is_some() => false,
+        ClientError::Rpc(cause) if cause.data.pruned_timestamp_ms.is_some() => !error.is_history_gap(),
         _ => error.is_retryable() && !error.is_contradiction(),
     }
 }
