@@ -10,6 +10,7 @@ from conftest import Cluster, run_cluster
 
 from mesa_client import Client, ClientOptions, RpcError, SigningKey, Wallet, instructions, is_applied, models
 from mesa_client.access import Authenticator
+from mesa_client.connection import Socket
 from mesa_client.instructions import Payment
 
 TOKEN_LIFETIME_SECONDS = 4
@@ -183,3 +184,21 @@ async def test_read_during_the_first_presentation_has_every_key() -> None:
         for method in ("findTransactions", "getWallet")
     ]
     assert await asyncio.gather(*calls) == [300, 300]
+
+
+@pytest.mark.parametrize("delayed_method", ["authenticate", "subscribe"])
+async def test_token_that_expires_in_flight_is_renewed(
+    client: Client, bob: Wallet, delayed_method: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    account = (await client.get_verified_account(BOB, EUR)).id
+    send_request, methods = Socket.send_request, list[str]()
+
+    async def delay_request(socket: Socket, number: int, method: str, params: Mapping[str, Any]) -> None:
+        methods.append(method)
+        if method == delayed_method and methods.count("getChallenge") == 1:
+            await asyncio.sleep(TOKEN_LIFETIME_SECONDS + 1)
+        await send_request(socket, number, method, params)
+
+    monkeypatch.setattr(Socket, "send_request", delay_request)
+    async with await client.subscribe(models.AccountsTopic([account])) as subscription:
+        await anext(subscription)

@@ -113,7 +113,7 @@ export class Connection {
     // Concurrent calls share one renewal.
     if (this.#authentication === authentication) this.#startAuthentication();
     await this.#authentication?.completion;
-    return this.#sendRequest<T>(method, params);
+    return this.#sendWithNewTokens<T>(method, params);
   }
 
   /** Returns the `params` of the next `subscription` notification. Those that preceded a failure come first. */
@@ -159,7 +159,18 @@ export class Connection {
       );
     }
     const tokens = await Promise.all(accessKeys.map(({ key, wallet }) => signToken(key, wallet, aud, exp)));
-    await this.#sendRequest("authenticate", { tokens });
+    await this.#sendWithNewTokens("authenticate", { tokens });
+  }
+
+  /** New tokens can expire too, if the gateway or this process is paused, so their refusal is retryable. */
+  async #sendWithNewTokens<T>(method: string, params: object): Promise<Response<T>> {
+    try {
+      return await this.#sendRequest<T>(method, params);
+    } catch (error) {
+      throw error instanceof RpcError && error.code === "unauthorized"
+        ? new GatewayError(error.message, { cause: error })
+        : error;
+    }
   }
 
   async #closeOnFailure(step: Promise<void>): Promise<void> {

@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { subscribeToAccounts } from "mesa-client";
+import { Client, subscribeToAccounts } from "mesa-client";
 import { getAccount, startCluster, USD } from "./cluster.js";
+import { startProxy } from "./proxy.js";
 
 test("a subscription uses a key that is added later, also after the tokens have expired", async (context) => {
   const cluster = await startCluster(context, "rpc.token_lifetime_seconds=4");
@@ -53,5 +54,27 @@ test("each credit of a batch has its own reference, with or without the payer's 
       events.flatMap((event) => (event.type === "credit" && event.account === id ? event.reference : [])),
       ["FX-1", "Café", "INV-2"],
     );
+  }
+});
+
+test("a token that expires in flight is renewed", async (context) => {
+  const cluster = await startCluster(context);
+  const { id } = await cluster.openWallet("bob");
+  for (const refusedMethod of ["authenticate", "getWallet"]) {
+    const proxy = await startProxy(context, cluster.urls[0]);
+    let refusalCount = 0;
+    proxy.filterReply = (reply, method) => {
+      if (method === refusedMethod && refusalCount++ < 2) {
+        const error = { code: 3004, message: "the token expired", data: { name: "unauthorized" } };
+        Object.assign(reply, { result: undefined, error });
+      }
+      return true;
+    };
+    const client = await Client.connect([proxy.url], { chainId: cluster.chainId, trustsNode: true });
+    context.after(() => {
+      client.close();
+    });
+    client.addAccessKey(await cluster.readKey("bob"), id);
+    assert.ok((await client.getWallet(id)).accounts.length > 0);
   }
 });

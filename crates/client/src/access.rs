@@ -27,6 +27,8 @@ use crate::{Client, ClientError, Connection, Signer};
 const MAX_KEYRING_KEYS: usize = MAX_CONNECTION_TOKENS / 2;
 /// A longer response is not the error `unauthorized`.
 const MAX_REFUSAL_BYTES: usize = 512;
+/// The attempts of one request. New tokens can expire too, if the node or this process is paused.
+const MAX_ATTEMPT_COUNT: usize = 4;
 
 static PROCESS_KEYS: Keyring = Keyring(Mutex::new(Vec::new()));
 static PROCESS_CHAINS: Mutex<Vec<ChainId>> = Mutex::new(Vec::new());
@@ -238,20 +240,27 @@ impl Authenticator {
         method: &'static str,
         params: &(impl Serialize + Sync),
     ) -> Result<(Utf8Bytes, usize), ClientError> {
-        let (round, key_count) = match self.is_private.load(Ordering::SeqCst) {
-            true => self.present_tokens(transport, None).boxed().await?,
-            false => (0, 0),
-        };
-        let text = transport.exchange_messages(method, params).await?;
-        let is_refused = is_unauthorized(&text);
-        // The node may have answered a read between two `authenticate` calls of the first presentation.
-        let is_read = method.starts_with("get") || method.starts_with("find");
-        if !(is_refused || (is_read && key_count == 0 && self.has_later_keys(MAX_CALL_TOKENS))) {
-            return Ok((text, key_count));
+        let (mut refused_round, mut attempt_count) = (None, 0);
+        loop {
+            attempt_count += 1;
+            let may_repeat = attempt_count < MAX_ATTEMPT_COUNT;
+            let (round, key_count) = match self.is_private.load(Ordering::SeqCst) {
+                true => match self.present_tokens(transport, refused_round).boxed().await {
+                    Err(error) if may_repeat && error.get_code() == Some(ErrorCode::Unauthorized) => continue,
+                    result => result?,
+                },
+                false => (0, 0),
+            };
+            let text = transport.exchange_messages(method, params).await?;
+            let is_refused = may_repeat && is_unauthorized(&text);
+            // The node may have answered a read between two `authenticate` calls of the first presentation.
+            let is_read = method.starts_with("get") || method.starts_with("find");
+            if !(is_refused || (is_read && key_count == 0 && self.has_later_keys(MAX_CALL_TOKENS))) {
+                return Ok((text, key_count));
+            }
+            self.is_private.store(true, Ordering::SeqCst);
+            refused_round = Some(round);
         }
-        self.is_private.store(true, Ordering::SeqCst);
-        let (_, key_count) = self.present_tokens(transport, Some(round)).boxed().await?;
-        Ok((transport.exchange_messages(method, params).await?, key_count))
     }
 
     /// Presents the keys that are new, or all if the tokens of `refused_round` are still the latest. Returns the round,

@@ -20,6 +20,8 @@ KEY_LIMIT_MESSAGE = (
 )
 _MAX_CALL_TOKENS = 256
 _MAX_TOKEN_SECONDS = 24 * 3600
+_MAX_ATTEMPT_COUNT = 4
+"""The attempts of one call. New tokens can expire too, if the node or this process is paused."""
 
 
 def add_key(keys: dict[str, SigningKey], key: SigningKey) -> bool:
@@ -60,26 +62,32 @@ class Authenticator:
         self, transport: Transport, method: str, params: Mapping[str, Any], result_type: type[T]
     ) -> tuple[T, int]:
         """Like `call_method`, and also returns the number of keys that were presented before the call."""
-        if self._is_private:
-            await self._present_tokens(transport, None)
-        current_round, key_count = self._round, self._presented_count
+        refused_round, attempt_count = None, 0
 
-        def is_premature() -> bool:
+        def is_premature(key_count: int) -> bool:
             """Whether the node may have answered a read during the first presentation of several calls."""
             is_read = method.startswith(("get", "find"))
             return is_read and key_count == 0 and self.has_later_keys(_MAX_CALL_TOKENS)
 
-        try:
-            result = await transport(method, params, result_type)
-            if not is_premature():
-                return result, key_count
-        except RpcError as error:
-            if error.name != "unauthorized" and not is_premature():
-                raise
-        self._is_private = True
-        await self._present_tokens(transport, current_round)
-        key_count = self._presented_count
-        return await transport(method, params, result_type), key_count
+        while True:
+            attempt_count += 1
+            try:
+                if self._is_private:
+                    await self._present_tokens(transport, refused_round)
+            except RpcError as error:
+                if error.name != "unauthorized" or attempt_count >= _MAX_ATTEMPT_COUNT:
+                    raise
+                continue
+            refused_round, key_count = self._round, self._presented_count
+            try:
+                result = await transport(method, params, result_type)
+                if not is_premature(key_count):
+                    return result, key_count
+            except RpcError as error:
+                is_refused = error.name == "unauthorized" and attempt_count < _MAX_ATTEMPT_COUNT
+                if not (is_refused or is_premature(key_count)):
+                    raise
+            self._is_private = True
 
     async def _present_tokens(self, transport: Transport, refused_round: int | None) -> None:
         """Presents the keys that are new, or all if the tokens of `refused_round` are still the latest."""

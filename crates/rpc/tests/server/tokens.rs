@@ -316,3 +316,44 @@ async fn lagging_node_does_not_forbid_a_key_that_it_has_not_seen() {
     };
     assert_eq!(get_error_name(&response), "", "{response}");
 }
+
+/// Starts a proxy that answers `method` with `unauthorized` between each socket's first two challenges.
+async fn start_expiring_proxy(fixture: &Fixture, method: &'static str) -> String {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, url) =
+        (listener.local_addr().unwrap().to_string(), format!("ws://{}", fixture.server.address));
+    let relay_calls = move |stream, url: String| async move {
+        let mut socket = tokio_tungstenite::accept_async(stream).await.unwrap();
+        let (mut upstream, mut challenge_count) = (tokio_tungstenite::connect_async(url).await.unwrap().0, 0);
+        while let Some(Ok(message)) = socket.next().await
+            && message.is_text()
+        {
+            let request: serde_json::Value = serde_json::from_str(message.to_text().unwrap()).unwrap();
+            challenge_count += u32::from(request["method"] == "getChallenge");
+            let response = if challenge_count == 1 && request["method"] == method {
+                let error = mesa_api::RpcError::new(mesa_api::ErrorCode::Unauthorized, "the token expired");
+                json!({"jsonrpc": "2.0", "id": request["id"], "error": error})
+            } else {
+                upstream.send(message).await.unwrap();
+                receive_json(&mut upstream).await
+            };
+            _ = socket.send(response.to_string().into()).await;
+        }
+    };
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            tokio::spawn(relay_calls(stream, url.clone()));
+        }
+    });
+    address
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn token_that_expires_in_flight_is_renewed() {
+    let fixture = start_fixture(build_private_config()).await;
+    for method in ["authenticate", "getWallet"] {
+        let client = connect_trusting_client(&start_expiring_proxy(&fixture, method).await).await;
+        client.add_access_key(&derive_key(OWNER), None).unwrap();
+        assert_eq!(read_wallet_balance(&client, OWNER).await, INITIAL_BALANCE);
+    }
+}

@@ -1,0 +1,13 @@
+# A token that expired in flight failed a call or a subscription
+
+**Found by** a model tester of clients, with tokens of 2 to 4 s and paused nodes.
+
+**Symptom.** A Python subscription raised `unauthorized`. Calls, Rust and TypeScript had the same bug.
+
+**Cause.** A client renewed its tokens once per call. A pause between `getChallenge` and the repeated call outlasted the new tokens, and the second refusal was final.
+
+**Fix.** Rust and Python make up to four attempts, also if `authenticate` is refused. TypeScript turns the refusal of new tokens into a retryable `GatewayError`, as it does for a subscription's termination. A refused request has no effect, so its repetition is safe.
+
+**Cost.** A token that is invalid for another reason fails after four attempts, and in TypeScript as a `GatewayError` after `retryTimeoutMs`.
+
+**Tests.** `token_that_expires_in_flight_is_renewed` in Rust and Python, and `a token that expires in flight is renewed`.
