@@ -46,6 +46,19 @@ async def test_slow_signer_signs_concurrent_payments_together_and_expires_none(c
         assert await read_paid_total(client) == 300 * 5
 
 
+async def test_slow_signer_signs_an_instruction_with_a_near_deadline_once(cluster: Cluster) -> None:
+    async def count_signer_calls(deadline_seconds: float) -> int:
+        async with await Client.connect(cluster.addresses, ClientOptions(transaction_lifetime=8)) as client:
+            # A batch takes 2.1 s, which is just over a quarter of the lifetime.
+            wallet = await Wallet.open(client, signer := SlowSigner(cluster.read_key("alice"), 1.05))
+            slot = await client.estimate_slot_after(deadline_seconds)
+            await wallet.sign_instructions([PAYMENT, instructions.schedule_cancel(0, slot)])
+            return signer.call_count
+
+    near_count, distant_count = await asyncio.gather(count_signer_calls(4), count_signer_calls(3600))
+    assert near_count == 1 and distant_count > 1
+
+
 async def test_failed_or_cancelled_signing_takes_no_nonce(cluster: Cluster, client: Client) -> None:
     wallet = await Wallet.open(client, signer := SlowSigner(cluster.read_key("alice")))
     cases: list[tuple[Callable[[list[bytes]], list[bytes]], str]] = [

@@ -1,7 +1,7 @@
 """One function per instruction of the specification. Amounts are minor units; keys are hexadecimal."""
 
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from enum import IntEnum
 from typing import Literal
 
@@ -41,6 +41,8 @@ class Instruction:
     encoding: bytes
     writes: Sequence[Resource] = ()
     reads: Sequence[Resource] = ()
+    deadline_slot: int = field(default=0, compare=False)
+    """The slot at which its order or hold expires, or its scheduled cancel is due. 0 means none."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -176,7 +178,13 @@ def atomic_batch(parts: Sequence[Instruction]) -> Instruction:
                 "a withdrawal, an order, a quote or a cancellation"
             )
     fields = encode_list("parts", [part.encoding for part in parts], 32)
-    return Instruction(bytes([ATOMIC_BATCH_TAG]) + fields, [item for part in parts for item in part.writes])
+    writes = [item for part in parts for item in part.writes]
+    return Instruction(bytes([ATOMIC_BATCH_TAG]) + fields, writes, deadline_slot=find_deadline_slot(parts))
+
+
+def find_deadline_slot(parts: Iterable[Instruction]) -> int:
+    """Returns the earliest `deadline_slot` of `parts`, or 0 if none has one."""
+    return min((part.deadline_slot for part in parts if part.deadline_slot), default=0)
 
 
 def mint(asset: int, account: int, amount: int) -> Instruction:
@@ -297,7 +305,7 @@ def place_expiring_order(
 ) -> Instruction:
     """Places an order from the sender's seat that cannot be filled after `expiry_slot`."""
     fields = _encode_order(quote, time_in_force, self_trade) + _encode_values(expiry_slot=expiry_slot)
-    return _build_market_instruction(28, market, fields)
+    return replace(_build_market_instruction(28, market, fields), deadline_slot=expiry_slot)
 
 
 def reduce_order(market: int, client_order_id: int, quantity: int) -> Instruction:
@@ -321,7 +329,8 @@ def replace_quotes(market: int, quotes: Iterable[Quote]) -> Instruction:
 
 def schedule_cancel(market: int, cancel_at_slot: int) -> Instruction:
     """Cancels all of the sender's orders at a slot, and lets none rest until the next call. 0 clears it."""
-    return _build_market_instruction(14, market, _encode_values(cancel_at_slot=cancel_at_slot))
+    fields = _encode_values(cancel_at_slot=cancel_at_slot)
+    return replace(_build_market_instruction(14, market, fields), deadline_slot=cancel_at_slot)
 
 
 def place_hold(
@@ -330,9 +339,8 @@ def place_hold(
     """Reserves funds. The hold's id is the transaction's nonce."""
     fields = Leg(from_account, to_account, amount).encode() + _encode_values(expiry_slot=expiry_slot)
     writes = [_HOLDS, *_list_accounts(from_account)]
-    return Instruction(
-        bytes([PLACE_HOLD_TAG]) + fields + _encode_reference(reference), writes, _list_accounts(to_account)
-    )
+    encoding = bytes([PLACE_HOLD_TAG]) + fields + _encode_reference(reference)
+    return Instruction(encoding, writes, _list_accounts(to_account), expiry_slot)
 
 
 def capture_hold(from_account: int, to_account: int, hold_id: int, amount: int) -> Instruction:
@@ -365,7 +373,7 @@ def extend_hold(
     """Adds to a hold, and keeps it live until at least `expiry_slot`. The payer must sign."""
     void = void_hold(from_account, to_account, hold_id)
     fields = void.encoding[1:] + _encode_values(added_amount=added_amount, expiry_slot=expiry_slot)
-    return Instruction(bytes([EXTEND_HOLD_TAG]) + fields, void.writes, void.reads)
+    return Instruction(bytes([EXTEND_HOLD_TAG]) + fields, void.writes, void.reads, expiry_slot)
 
 
 def void_hold(from_account: int, to_account: int, hold_id: int) -> Instruction:

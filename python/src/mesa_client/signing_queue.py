@@ -80,11 +80,12 @@ class SigningQueue:
         return request.result
 
     async def sign_before_expiry(
-        self, count: int, sign_bodies: Callable[[float], Awaitable[list[SignedTransaction]]]
+        self, count: int, sign_bodies: Callable[[float], Awaitable[list[SignedTransaction]]], deadline: float
     ) -> list[SignedTransaction]:
         """Calls `sign_bodies` with a lifetime of which most remains after it has signed `count` bodies.
 
         Signatures that came too late are discarded. They have the same nonces, so they cannot pay twice.
+        `deadline` is the monotonic time of the instructions' earliest own deadline.
         """
         tolerance = max(_MIN_TOLERANCE_SECONDS, self._lifetime / 4)
         for _ in range(_MAX_ATTEMPT_COUNT):
@@ -97,7 +98,9 @@ class SigningQueue:
                 self._slow_count, self._slow_seconds = max(1, count), elapsed
             elif count >= self._slow_count:
                 self._slow_seconds = 0
-            if elapsed <= allowance + tolerance:
+            # Another attempt would use up a near deadline, so a quarter of the lifetime suffices then.
+            has_near_deadline = deadline <= time.monotonic() + self._lifetime
+            if elapsed <= allowance + max(tolerance, 0.75 * self._lifetime if has_near_deadline else 0):
                 return transactions
         raise SignerError(
             f"each of {_MAX_ATTEMPT_COUNT} signing attempts took much longer than the previous one"

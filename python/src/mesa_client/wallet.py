@@ -5,6 +5,7 @@ import contextlib
 import copy
 import functools
 import itertools
+import math
 import time
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import replace
@@ -22,6 +23,7 @@ from .instructions import (
     KEY_CHANGE_TAGS,
     REVOKE_TRADE_KEY_TAG,
     Instruction,
+    find_deadline_slot,
     noop,
     revoke_trade_key,
     set_trade_key,
@@ -574,7 +576,11 @@ class Wallet:
                 transactions.append(SignedTransaction(transaction_id, self.id, nonce, expiry_slot, encoding))
             return transactions
 
-        return await self._signing_queue.sign_before_expiry(len(instructions), sign_bodies)
+        deadline = math.inf
+        if deadline_slot := find_deadline_slot(instructions.values()):
+            slot_count = deadline_slot - await self.client.estimate_slot_after(0)
+            deadline = time.monotonic() + slot_count * self.client.genesis.genesis.slot_duration_ms / 1000
+        return await self._signing_queue.sign_before_expiry(len(instructions), sign_bodies, deadline)
 
     def _build_body(
         self, nonce: int, expiry_slot: int, instruction: Instruction, *, omits_remote_signers: bool

@@ -59,6 +59,18 @@ impl SigningQueue {
     }
 }
 
+/// Returns the earliest slot at which an order or a hold of `instruction` expires, or its scheduled cancel is due.
+fn find_deadline_slot(instruction: &Instruction) -> Option<Slot> {
+    match instruction {
+        Instruction::PlaceExpiringOrder { expiry_slot: slot, .. }
+        | Instruction::PlaceHold { expiry_slot: slot, .. }
+        | Instruction::ExtendHold { expiry_slot: slot, .. }
+        | Instruction::ScheduleCancel { cancel_at_slot: slot, .. } => (slot.0 > 0).then_some(*slot),
+        Instruction::AtomicBatch(parts) => parts.iter().filter_map(find_deadline_slot).min(),
+        _ => None,
+    }
+}
+
 /// Frees those of its nonces that are still unsigned when it is dropped.
 struct AssignedNonces<'a>(&'a Mutex<NonceTracker>, Range<u64>);
 
@@ -165,15 +177,21 @@ impl Wallet {
             });
             let expiry_slot = self.client.extrapolate_slot(lifetime.saturating_add(allowance));
             let start_time = Instant::now();
-            let transactions =
-                self.sign_bodies(build_bodies(expiry_slot.expect("a slot has been read"))).await?;
+            let bodies = build_bodies(expiry_slot.expect("a slot has been read"));
+            let deadline_slot = bodies.iter().filter_map(|body| find_deadline_slot(&body.instruction)).min();
+            let transactions = self.sign_bodies(bodies).await?;
             let elapsed = start_time.elapsed();
             if elapsed > tolerance {
                 *slow_batch.lock() = Some((count.max(1), elapsed));
             } else {
                 slow_batch.lock().take_if(|(slow_count, _)| *slow_count <= count);
             }
-            if elapsed <= allowance + tolerance {
+            // Another attempt would use up a near deadline, so a quarter of the lifetime suffices then.
+            let has_near_deadline =
+                deadline_slot.is_some() && deadline_slot <= self.client.extrapolate_slot(lifetime);
+            let tolerance =
+                if has_near_deadline { tolerance.max(lifetime - lifetime / 4) } else { tolerance };
+            if elapsed <= allowance.saturating_add(tolerance) {
                 return Ok(transactions);
             }
         }

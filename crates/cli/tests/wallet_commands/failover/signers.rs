@@ -6,7 +6,7 @@ use std::task::Poll;
 use futures_util::future::{BoxFuture, join_all};
 use mesa_client::{ClientError, Signer, SigningMessage};
 use mesa_crypto::SigningKey;
-use mesa_types::{PublicKey, Signature};
+use mesa_types::{MarketId, PublicKey, Signature};
 
 use super::*;
 
@@ -36,8 +36,8 @@ impl Signer for TestSigner {
     }
 }
 
-async fn open_slow_wallet(shell: &Shell) -> (Wallet, Arc<TestSigner>) {
-    let options = ClientOptions { transaction_lifetime: Duration::from_secs(3), ..ClientOptions::default() };
+async fn open_slow_wallet(shell: &Shell, transaction_lifetime: Duration) -> (Wallet, Arc<TestSigner>) {
+    let options = ClientOptions { transaction_lifetime, ..ClientOptions::default() };
     let client = Client::connect(&shell.cluster.list_rpc_addresses(), options).await.unwrap();
     let signer = Arc::new(TestSigner {
         key: shell.cluster.get_directory().read_wallet("alice").unwrap().key,
@@ -52,7 +52,7 @@ async fn open_slow_wallet(shell: &Shell) -> (Wallet, Arc<TestSigner>) {
 fn slow_signer_signs_concurrent_payments_together_and_expires_none() {
     let shell = Shell::start(1);
     run_test(async {
-        let (wallet, signer) = open_slow_wallet(&shell).await;
+        let (wallet, signer) = open_slow_wallet(&shell, Duration::from_secs(3)).await;
         let payments = (0..300).map(|_| wallet.execute_instruction(build_transfer(), Commitment::Confirmed));
         for outcome in join_all(payments).await {
             assert!(outcome.as_ref().unwrap().get_applied().is_some(), "{outcome:?}");
@@ -71,7 +71,7 @@ fn slow_signer_signs_concurrent_payments_together_and_expires_none() {
 fn failed_or_cancelled_signing_frees_its_nonces() {
     let shell = Shell::start(1);
     run_test(async {
-        let (wallet, signer) = open_slow_wallet(&shell).await;
+        let (wallet, signer) = open_slow_wallet(&shell, Duration::from_secs(3)).await;
         let sign_payments = |count| wallet.sign_instructions(vec![build_transfer(); count]);
         *signer.alter_signatures.lock().unwrap() = |signatures| signatures.truncate(1);
         assert!(
@@ -90,7 +90,7 @@ fn failed_or_cancelled_signing_frees_its_nonces() {
 fn caller_that_is_cancelled_in_a_shared_batch_frees_its_nonce() {
     let shell = Shell::start(1);
     run_test(async {
-        let (wallet, signer) = open_slow_wallet(&shell).await;
+        let (wallet, signer) = open_slow_wallet(&shell, Duration::from_secs(3)).await;
         let sign_payment = || wallet.sign_instructions([build_transfer()]);
         // The second call signs for the later ones, and `join!` polls these directly after it.
         let cancel_call = async || {
@@ -107,5 +107,26 @@ fn caller_that_is_cancelled_in_a_shared_batch_frees_its_nonce() {
         let nonces =
             [first, second, fourth, sign_payment().await].map(|result| result.unwrap()[0].envelope.nonce);
         assert_eq!(nonces, [0, 1, 2, 3]);
+    });
+}
+
+#[test]
+fn slow_signer_signs_an_instruction_with_a_near_deadline_once() {
+    let shell = Shell::start(1);
+    // A batch takes 2.1 s, which is just over a quarter of the lifetime.
+    let count_signer_calls = async |deadline_delay| {
+        let (wallet, signer) = open_slow_wallet(&shell, Duration::from_secs(8)).await;
+        let cancel_at_slot = wallet.get_client().estimate_slot_after(deadline_delay).await.unwrap();
+        let mut instructions = vec![build_transfer(); 104];
+        instructions.push(Instruction::ScheduleCancel { market: MarketId(0), cancel_at_slot });
+        wallet.sign_instructions(instructions).await.unwrap();
+        signer.batch_sizes.lock().unwrap().len()
+    };
+    run_test(async {
+        let (near_count, distant_count) = tokio::join!(
+            count_signer_calls(Duration::from_secs(4)),
+            count_signer_calls(Duration::from_secs(3600))
+        );
+        assert_eq!((near_count, distant_count > 1), (1, true));
     });
 }
