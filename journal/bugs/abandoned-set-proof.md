@@ -29,7 +29,8 @@ With a wrong set the chain may never get that far, so a stalled validator also d
 A later confirmation by the preceding set is no evidence, because the retired keys of a real change can forge it. Members with over 1/3 of the new set's stake include an honest one, so a stalled validator now drops its latest set once that many report a finalized chain that has passed the set's start with other signers. It keeps `trusted_set`, and any set that its finalized state has scheduled.
 This entry had expected that to need a new query. But the reply to a query for proofs already has the sender's confirmation and an authenticated key, also from 0.4.0.
 
-While the outdated peer runs, the validator can take the proof again after its restart, and then drops it again.
+**Still open.** We expected a validator to drop the proof again while the outdated peer keeps running. In 3 of 3 runs it instead took that peer's snapshot and blocks, finalized the abandoned set, and stalled: `known_issue_a_validator_that_catches_up_finalizes_an_abandoned_set`. It then has a conflicting finalized chain, which dropping a proof cannot undo. No fix was tried.
+
 If the abandoned set's members never ran, no fix exists: the validator has the same inputs as after a real change whose members are unreachable, and whose retired keys have leaked.
 
 Tests: `a_validator_that_catches_up_drops_an_abandoned_set_that_its_members_contradict` and `only_a_member_with_another_sets_confirmation_beyond_the_start_contradicts_a_set`.

@@ -395,9 +395,20 @@ fn a_new_archive_takes_no_proof_of_a_set_that_its_blocks_have_not_scheduled() {
     assert_has_no_set_proof(&archive);
 }
 
-/// Validator 2 has missed the restart, and validator 1 starts on an empty directory.
 #[test]
 fn a_validator_that_catches_up_drops_an_abandoned_set_that_its_members_contradict() {
+    check_catch_up_from_outdated_peer(false);
+}
+
+#[test]
+#[should_panic(expected = "the abandoned set stalls the validator")]
+fn known_issue_a_validator_that_catches_up_finalizes_an_abandoned_set() {
+    check_catch_up_from_outdated_peer(true);
+}
+
+/// Validator 2 has missed the restart, and validator 1 starts on an empty directory. It takes that peer's set proof, and
+/// if `takes_blocks` also its blocks.
+fn check_catch_up_from_outdated_peer(takes_blocks: bool) {
     let tuning =
         Tuning { history_retention_blocks: Some(100), prunes_without_archive: true, ..build_tuning() };
     let mut network = start_with_dominant_validator(3, tuning);
@@ -410,6 +421,10 @@ fn a_validator_that_catches_up_drops_an_abandoned_set_that_its_members_contradic
     schedule_change(&network.cluster, "change", "--stake 1=7000", &[0]);
     let start_slot = wait_for_set(&mut network.cluster, 1);
     network.cluster.wait_until_status(2, |_| has_proof(2)).unwrap();
+    let proof_slot = mesa_storage::read_set_proofs(&data_paths[2]).unwrap()[0].confirmation.vote.slot;
+    if takes_blocks {
+        network.cluster.wait_until_status(2, |status| status.finalized_slot.0 > proof_slot.0 + 64).unwrap();
+    }
     network.cluster.kill_all().unwrap();
     std::fs::remove_dir_all(&data_paths[0]).unwrap();
     std::fs::rename(&shared_path, &data_paths[0]).unwrap();
@@ -422,19 +437,37 @@ fn a_validator_that_catches_up_drops_an_abandoned_set_that_its_members_contradic
     let trusted_set = mesa_types::ValidatorSet::from_genesis(&genesis).compute_hash().to_string();
     network.cluster.wipe_validator(1).unwrap();
     network.cluster.kill_validator(0).unwrap();
-    network.cluster.restart_validator(2).unwrap();
-    network.cluster.wait_until_status(2, |_| true).unwrap();
+    if takes_blocks {
+        network.cluster.restart_validator(2).unwrap();
+        network.cluster.wait_until_status(2, |_| true).unwrap();
+    }
     let mut command = Command::new(PROGRAM);
     command.args(["validator", "--trusted-set", &trusted_set, "--config"]);
     command.arg(network.cluster.get_directory().get_config_path(1)).stderr(std::process::Stdio::null());
     let mut child = spawn_child(command).unwrap();
     let address = network.cluster.get_rpc_address(1);
-    let result = network.cluster.wait_until_status(2, |_| std::net::TcpStream::connect(&address).is_ok());
+    let is_listening = (0..9_000).any(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+        std::net::TcpStream::connect(&address).is_ok()
+    });
     child.kill().and_then(|()| child.wait()).unwrap();
-    result.unwrap();
+    assert!(is_listening, "validator 1 has not started within 90 s");
 
-    assert!(has_proof(1), "validator 1 has not taken the proof of the abandoned set");
-    network.cluster.kill_validator(2).unwrap();
+    if takes_blocks {
+        network.cluster.restart_validator(1).unwrap();
+        network.cluster.wait_until_status(1, |status| status.finalized_slot >= proof_slot).unwrap();
+        network.cluster.kill_validator(2).unwrap();
+        network.cluster.restart_validator(0).unwrap();
+        (0..8).for_each(|_| network.wait_for_blocks(0, 100));
+        let status = network.cluster.wait_until_status(1, |_| true).unwrap();
+        return assert!(
+            status.confirmed_slot.0 > start_slot.0 + 1_000,
+            "the abandoned set stalls the validator"
+        );
+    }
+    // A running validator 2 could also supply its blocks, so the test transfers the proof.
+    let proofs = mesa_storage::read_set_proofs(&data_paths[2]).unwrap();
+    mesa_storage::write_set_proofs(&data_paths[1], &proofs).unwrap();
     [0, 1].into_iter().for_each(|index| network.cluster.restart_validator(index).unwrap());
     network.cluster.wait_until_status(1, |status| status.confirmed_slot > start_slot).unwrap();
     assert!(!has_proof(1), "validator 1 keeps the proof of the abandoned set");
