@@ -20,7 +20,17 @@ The low height of a transaction and the high slot were found after the other fix
 
 **Wrong guess.** A node that replays all of its state seemed to be the strongest liar. The client leaves that one before the payout starts, so the test replays only the two answers of the checkpoint.
 
-**Cost.** `--pay-again` connects to over 1/3 of the stake once more. A node that overstates its slot by much can delay a search by the retry timeout. A node can still invent a live hold with a pruned record, against a payer that has holds, which needs `--pay-again=LINE`.
+**Cost.** `--pay-again` connects to over 1/3 of the stake once more. A node that overstates its slot by much can delay a search by the retry timeout.
 
 **Tests.** `test_false_state_wastes_no_confirmation`, `overstated_slot_does_not_prevent_the_confirmation_of_a_payee`, `node_that_does_not_prove_its_payment_stops_no_payout_that_two_others_confirm`, and the test of altered replies, which accepts no refusal any more.
-`validator_cannot_raise_the_height_of_a_confirmation` expected the refusal of a high height. It now checks what that refusal protected: the confirmation covers no later payment.
+`validator_cannot_raise_the_height_of_a_confirmation` expected the refusal of a high height. It now checks what that refusal protected: the confirmation covers no later payment. A model's second reading found it as strict: with the false height as its cutoff, the last command would pay instead of failing.
+
+## Open: an invented hold
+
+**Found by** a model's reading, and reproduced with four validators, of which one gives a real hold the amount of a row. The payer must have held funds, and the hold's record must be pruned. The payout refuses the row until `--pay-again=LINE`, or until that node is removed from `--rpc`. Nothing is paid wrongly.
+
+**Cause.** A list of holds has no proof, and a hold without a record matches any reference. The searches of several nodes are united, so that one correct node reveals a hold that the others omit.
+
+**Proposed fix,** not attempted. Drop a hold without a record once validators with over 1/3 of the stake omit it. One of them is correct, and its history has any capture. `run_searches` would have to continue past its first answers, and count them per hold. It was left out because a mistake there turns this refusal into a second payment, and no tester was left to check it.
+
+**Test.** `known_issue_node_invents_a_hold_with_a_pruned_record`.

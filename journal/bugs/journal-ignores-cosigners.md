@@ -11,3 +11,16 @@
 **Rejected.** Showing the superseding transaction to the cosigner would disclose the sender's other payment.
 
 **Cost.** `sign` now reads the state directory, if that exists. It creates none.
+
+## Regressions of the fix
+
+**Found by** a model tester of it.
+
+| Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| `resolve` reported a settlement that a payout had skipped, and never the row in flight | A journal counted as cosigned if its first transaction had another sender | Only a command's journal does | `resolve_reports_the_row_of_a_payout_that_skipped_the_settlement_of_another_sender` |
+| `resolve --cancel` cancelled nothing beside a cosigned settlement, and its advice sent the wallet's own transfer | The refusal ended the loop, even if the settlement had applied | An executed one is reported. Any error of a cosigned one follows the other reports, and its advice names the id | `cosigned_settlement_prevents_no_cancellation_of_an_own_transaction` |
+| A sponsor's `resolve` removed the journal of a transfer, whose sender then paid again | Every signature selected a journal | A sponsor must name the id, except for a settlement, in which it may also pay a leg | `sponsor_resolves_only_a_transfer_that_it_names` |
+| `settle sign` failed with `HOME=/dev/null` | A path through a file was an error | It has no journal, like a missing one | `signer_needs_no_directory_at_its_state_path` |
+
+Two parties of a settlement that share one state directory still get one report between them. Keeping the journal for the sender was rejected: on a cosigner's own machine, nothing would ever end it.

@@ -14,3 +14,13 @@ An edited file still fails, because no run has searched the pruned blocks for it
 **Cost.** One more sync of the journal per round.
 
 **Test.** `payout_continues_its_search_after_its_start_is_pruned`, in which a proxy reports the blocks as pruned.
+
+## The fix paid skipped rows again
+
+**Found by** a model tester of that fix. A run found 300 payment ids as paid, and was killed, or filled its disk, between its `decisions` record and the record of those rows. After pruning, the same command paid all 300 again, and exited with 0.
+
+**Cause.** The first record claimed that no payment below its height matches an unpaid row, which became true only with the second.
+
+**Fix.** A run that skips rows writes both in one `inherited` record. Writing the rows first was rejected, because rows without decisions mark a journal of version 1.
+
+**Test.** `payout_that_stops_after_its_first_record_pays_no_skipped_row_after_pruning`.

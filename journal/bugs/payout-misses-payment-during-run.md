@@ -50,4 +50,7 @@ A second attempt removed the `noop`s, so that every payment followed a search of
 A safe payment needs a pause of the other program that lasts from the proof of its last transaction to the payment's arrival. Proving only that transaction, instead of searching, would shorten the pause to a few round trips, but a queue that always has a nonce pending never pauses. That was not built.
 A fix needs the ledger to refuse a payment whose preceding nonces were consumed by another sender's transactions, for example by enforcing reservations. That is a new rule.
 
+A model's second reading confirmed this for an arbitrary program: a transaction depends on its predecessors only through the nonce, which either sender can consume. It added two points. Refusing the payout's payment would make it safe, but a busy program would starve it as in the second attempt, so the rule must refuse the other program's transactions.
+And Mesa's own queue and commands could wait for a reservation, as payouts do, without a rule. That would not cover their transactions that are already signed, and would stall them for up to 30 s, so it is no small fix.
+
 **No fix exists** for a settlement or a capture that another wallet sends. It takes no nonce of the payer, no instruction depends on the absence of a payment, and it can execute between the last search and the row.

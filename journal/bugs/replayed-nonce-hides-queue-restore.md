@@ -20,3 +20,6 @@ Rejected:
 **Cost.** Until the first transaction of a lease is finalized, which takes about 330 ms, all other payments wait. `measure_queue` has no warm-up, so expect that wait in the p99 of a short run. It was not measured. A lease needs one more proof of the nonce, and a `noop` if another payer has sent since the lease began or has left a long backlog. Later rounds have no new I/O.
 
 **Tests.** `test_replayed_nonce_does_not_hide_a_restore`, with both variants and both languages' workers.
+
+A model's second reading compared the tests that this fix changed. The two former expected failures are stricter, because they now require the stop and the exact amount. `test_restored_store_stops_until_it_is_resumed` still requires one exact id, that of the first forgotten transaction, which may now be a `noop`.
+The replay test no longer blocks the periodic check, which first runs after 5 s. On a host that slow, that check could hide a missing barrier in the variant with another payer.

@@ -11,4 +11,16 @@ A payment between two runs counts for five days after the last paid row, which i
 
 **Cost.** One more sync of the journal per round. Release 0.4.0 refuses a journal with that record. An unknown field in `decisions` would avoid this, but that record holds every confirmed row, so writing it per round takes quadratic space.
 
-**Tests.** `repetition_between_two_runs_is_reported_once`, `repetition_during_the_third_run_is_reported_once`. None covers the five days.
+**Tests.** `repetition_between_two_runs_is_reported_once`, `repetition_during_the_third_run_is_reported_once`. `repetition_counts_until_five_days_after_the_last_paid_row` covers only the bound's arithmetic, because a test cannot advance proven slots by five days.
+
+## Two gaps in that fix
+
+**Found by** a model tester of it.
+
+| Symptom | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| After a disaster recovery, the rerun compared no inherited row, and did not warn | The successor's journal had no compared height | The `inherited` record has that position, and the number of rows that a complete run had paid. The rerun searches the archive from there, and the whole successor | `unfinished_payout_reports_the_repetitions_on_both_chains_once` |
+| A rerun on a pruned node warned and failed. The next one, on an archive, reported nothing | The first had journaled the skipped blocks as compared | Only a run that passes its checks does so | `failed_run_on_a_pruned_node_leaves_the_comparison_to_the_next` |
+
+**Limits.** The first run after a recovery applies no bound of five days, because slots of two chains are not comparable, so it may report a later, intended payment once. If the archive cannot serve the search, the run warns and continues.
+A run that continues on a pruned node also omits the retained blocks before its start, with the warning. Searching from the first retained block was not built, because the node may prune it during the search, which would fail the run.

@@ -36,6 +36,7 @@ Rejected:
 **Remaining limits.** No check sees a forgotten transaction that is still pending when its signer has gone, a pruned one, one of 0.4.0, or one from a store whose backup has no checkpoint yet. The third finds a forgotten transaction only if it supersedes one of the queue. A skipped nonce is never checked again, because the checkpoint passes it. Two copies that run together can each pay before one is superseded. A [replayed nonce](replayed-nonce-hides-queue-restore.md) and a [paused lease holder](paused-lease-holder-hides-queue-restore.md) needed fixes of their own.
 
 A pending transaction can have any nonce of its signer's open rounds, and a faulty node can withhold it until it expires. Until it executes, the store and the ledger equal those after an ordinary takeover. Only the wait of one lifetime, or `noop`s for all 4,096 possible nonces, would exclude it.
+A model's second reading confirmed this against `checkpoint.rs`. The barrier consumes only its own round's nonces, and a later forgotten transaction is found only once it has executed. Rotating the wallet's key would also void them, but needs a new key on every worker. It found no small fix, and the manual's first step after a restore is that wait.
 
 **Cost.** One more statement per recorded round, one proof of the nonce per takeover and per 5 s, and two lookups per superseded transaction. A new dispatcher needs two or three lookups for each transaction that others sent while no worker ran. Each transaction has 5 more bytes. A foreign transaction has the marker with a probability of 2^-32. The speed was not measured again.
 

@@ -18,3 +18,5 @@ That fix made rounds smaller and payouts longer, and kept code that assumed the 
 
 **Cost.** A round that ends early keeps its reservation until it expires. So the next round waits up to 5 s, and a run that follows a match up to 30 s. The stopped run does not wait for its own reservation.
 A signer is still called once per 4 s of rows. Early ends [raise the fees](slow-payout-exceeds-its-fee-estimate.md).
+
+`rows_that_the_expiry_leaves_unsent_do_not_make_a_payer_busy` was shortened from two expiries to one. A model's second reading found it as strict. Only the second round's late rows enter the decision, and without them, at most 6 paid rows of 16 would start a round of `noop`s, which the test refuses.

@@ -580,15 +580,22 @@ impl<'a> Payout<'a> {
         state.end_interrupted(wallet).await?;
         let action = select_action(&self.sender, journal.get_state()).await?;
         journal.resolve_transactions(wallet, action, Commitment::Confirmed).await?;
-        let paid = check_earlier_runs(&self.sender, &self.node_cache, &self.rows, journal).await?;
+        let (paid, is_compared) =
+            check_earlier_runs(&self.sender, &self.node_cache, &self.rows, journal).await?;
         let (Plan { transfers, skipped, decisions }, _, checkpoint) =
             self.plan_transfers(journal.get_state(), choices).await?;
         // Another machine may have begun during the search.
         self.check_result_file(journal.get_state(), result_path)?;
-        let search_digest = Some(self.search_digest);
-        journal.append_record(Record::Decisions(Decisions { search_digest, ..decisions }))?;
-        if !skipped.is_empty() {
-            journal.append_record(Record::Signed(Entry::from_attempts(skipped)))?;
+        let decisions = Decisions { search_digest: Some(self.search_digest), ..decisions };
+        // One record, because a later run may not repeat the search that found the skipped rows.
+        journal.append_record(match skipped.is_empty() {
+            true => Record::Decisions(decisions),
+            false => {
+                Record::Inherited { entries: Entry::from_attempts(skipped), decisions, comparison: None }
+            }
+        })?;
+        if !is_compared {
+            journal.append_record(Record::Compared(checkpoint.end_height))?;
         }
         // After an interruption, this stops a run that has the file's directory but not the journal.
         write_results(

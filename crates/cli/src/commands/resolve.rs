@@ -12,7 +12,7 @@ use crate::output::OutputFormat;
 use crate::payout::duplicates::select_action;
 use crate::wallet::execution_report::get_receipt_status;
 use crate::wallet::format::{describe_failed_payments, format_name};
-use crate::wallet::journal::{Action, FinalOutcome, Journal, StateDirectory};
+use crate::wallet::journal::{Action, Attempt, FinalOutcome, Journal, StateDirectory};
 use crate::wallet::network::NetworkArguments;
 use crate::wallet::predecessors::find_earlier_record;
 use crate::wallet::run_future;
@@ -151,7 +151,7 @@ async fn resolve_unjournaled(sender: &Sender, id: TransactionId, action: Action)
         return Ok(Report { earlier_chain_id: Some(archive.get_genesis().chain_id), ..report });
     }
     proven.map(build_report).with_context(|| {
-        format!("transaction {id} has no record in the state directory and no proven receipt; run this where it was sent")
+        format!("transaction {id} has no record in the state directory and no proven receipt; run this where it was sent, unless its command was repeated there, which replaces that record")
     })
 }
 
@@ -162,10 +162,12 @@ async fn resolve_cosigned(
     action: Action,
 ) -> anyhow::Result<Report> {
     let (client, id, wallet) = (sender.get_client(), transaction.id, transaction.envelope.wallet);
-    ensure!(
-        action == Action::Resend,
-        "only wallet {wallet} can cancel transaction {id}; omit --cancel to send it again"
-    );
+    if action == Action::Cancel {
+        let proven = client.get_verified_receipt(id, sender.commitment.into()).await.with_context(|| {
+            format!("only wallet {wallet} can cancel transaction {id}; `mesa resolve {id}` sends it again")
+        })?;
+        return Ok(Report::new((id, Some(Resolution::Executed(proven)))));
+    }
     let mut tracker = client.track_transactions(std::slice::from_ref(transaction), true);
     tracker.wait_for_outcomes(sender.commitment).await?;
     let (outcomes, result) = tracker.prove_or_replace_outcomes(sender.commitment).await;
@@ -221,6 +223,7 @@ pub fn run_command(
         let (Sender { wallet, state, commitment, .. }, mut reports) = (&sender, Vec::<Report>::new());
         let action = if cancel { Action::Cancel } else { Action::Resend };
         let (mut locks, mut resolved_journals) = (Vec::new(), Vec::<Journal>::new());
+        let mut cosigned_result = Ok(());
         for directory in state.predecessors.iter().chain([state]) {
             if let Some(id) = id {
                 directory.reopen_unproven(wallet.get_id(), id)?;
@@ -235,7 +238,7 @@ pub fn run_command(
                 }
             }
             journals.retain(|journal| !matches!(journal.get_path().try_exists(), Ok(false)));
-            journals.extend(directory.open_cosigned(wallet.get_id())?);
+            journals.extend(directory.open_cosigned(wallet.get_id(), id)?);
             if let Some(id) = id {
                 journals = select_journals(journals, id);
             }
@@ -251,10 +254,19 @@ pub fn run_command(
                 let path = journal.get_path().display().to_string();
                 eprintln!("Resolving {path}");
                 let first_index = reports.len();
-                let transaction = journal.get_state().attempts[0].transaction.clone();
-                if directory.chain_id == state.chain_id && transaction.envelope.wallet != wallet.get_id() {
-                    let report = resolve_cosigned(&sender, &transaction, action).await;
-                    reports.push(report.with_context(|| format!("{path} is unresolved; do not pay again"))?);
+                if directory.chain_id == state.chain_id
+                    && let Some(Attempt { transaction, .. }) = journal.get_state().get_command_attempt()
+                    && transaction.envelope.wallet != wallet.get_id()
+                {
+                    match resolve_cosigned(&sender, transaction, action).await {
+                        Ok(report) => reports.push(report),
+                        // The wallet's own transactions do not depend on it.
+                        Err(error) => {
+                            cosigned_result =
+                                Err(error.context(format!("{path} is unresolved; do not pay again")));
+                            continue;
+                        }
+                    }
                 } else if directory.chain_id == state.chain_id {
                     let resolve_journal = async {
                         let action =
@@ -287,6 +299,9 @@ pub fn run_command(
                 resolved_journals.push(journal);
             }
         }
+        if resolved_journals.is_empty() && cosigned_result.is_err() {
+            return cosigned_result;
+        }
         if let Some(id) = id.filter(|_| reports.is_empty()) {
             reports.push(resolve_unjournaled(&sender, id, action).await?);
         }
@@ -305,6 +320,6 @@ pub fn run_command(
             lines => lines.join("\n"),
         })?;
         resolved_journals.into_iter().for_each(|journal| journal.mark_reported(state));
-        Ok(())
+        cosigned_result
     })
 }

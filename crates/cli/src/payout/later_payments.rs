@@ -8,6 +8,7 @@ use mesa_client::ClientError;
 use mesa_types::{Instruction, SequenceId, Slot};
 
 use super::duplicates::{format_conflicts, has_later_match, list_conflicts};
+use super::earlier_chains::EarlierChains;
 use super::earlier_payments::{COPY_PERIOD_MS, EarlierPayment, NodeCache, Search, Transfer, is_pruned};
 use super::node_searches::retry_search;
 use super::own_transactions::{NonceBounds, RunningPayout};
@@ -64,19 +65,25 @@ fn check_paid_rows(
     Ok(())
 }
 
-/// Returns the `rows` that the earlier runs of an unfinished payout have paid. Fails once if another payer has also paid
-/// one of them. Every transaction of `journal` must have its ending.
+/// Whether a payment in `slot` can repeat a row of a stopped run whose last row has `paid_slot`. A later payment may be
+/// next week's.
+fn is_in_copy_period(slot: Slot, paid_slot: Slot, slot_duration_ms: u64) -> bool {
+    slot.0 <= paid_slot.0 + COPY_PERIOD_MS / slot_duration_ms
+}
+
+/// Returns the `rows` that the earlier runs of an unfinished payout have paid, and false if pruning has prevented their
+/// comparison. Fails once if another payer has also paid one of them. Every transaction of `journal` must have its ending.
 pub async fn check_earlier_runs<'r>(
     sender: &Sender,
     node_cache: &NodeCache,
     rows: &'r [(u64, RowKey)],
     journal: &mut Journal,
-) -> anyhow::Result<Vec<Transfer<'r>>> {
+) -> anyhow::Result<(Vec<Transfer<'r>>, bool)> {
     let (client, journal_state) = (sender.get_client(), journal.get_state());
-    let first_height = journal_state.compared_height.or(journal_state.decisions.end_height);
-    let Some((first_height, paid_slot)) = first_height.zip(find_last_paid_slot(journal_state)) else {
-        return Ok(Vec::new());
-    };
+    let (cutoff, paid_slot) = (journal_state.earlier_compared_cutoff, find_last_paid_slot(journal_state));
+    let first_height =
+        cutoff.map(|_| 1).or(journal_state.compared_height).or(journal_state.decisions.end_height);
+    let Some(first_height) = first_height else { return Ok((Vec::new(), true)) };
     let lines = HashMap::<_, _>::from_iter(rows.iter().map(|(line, row)| (row, *line)));
     let attempts = journal_state.list_instructions(|_, _| true)?;
     let paid = Vec::from_iter(attempts[journal_state.completed_attempt_count..].iter().filter_map(
@@ -89,25 +96,42 @@ pub async fn check_earlier_runs<'r>(
         },
     ));
     if paid.is_empty() {
-        return Ok(paid);
+        return Ok((paid, true));
     }
     let latest = client.get_verified_catalog(ReadOptions::FINALIZED).await.context(SEARCH_ERROR)?.context;
-    let search =
-        Search::new(sender, node_cache, &paid, journal_state, first_height, paid_slot.max(latest.slot));
-    let (end_height, mut payments) = if is_pruned(client, first_height, search.options).await {
+    let end_slot = paid_slot.unwrap_or_default().max(latest.slot);
+    let search = Search::new(sender, node_cache, &paid, journal_state, first_height, end_slot);
+    if is_pruned(client, first_height, search.options).await {
         eprintln!(
             "Warning: the listed nodes have pruned height {first_height}, so the {} rows that earlier runs paid \
              were not compared with the payments since then",
             paid.len()
         );
-        (latest.height + 1, Vec::new())
-    } else {
-        search_new_blocks(&search).await?
-    };
-    // A later payment may be next week's.
-    let end_slot = Slot(paid_slot.0 + COPY_PERIOD_MS / client.get_genesis().genesis.slot_duration_ms);
-    payments.retain(|payment| payment.record.as_ref().is_some_and(|record| record.slot <= end_slot));
-    check_paid_rows(&paid, &payments, end_height, journal).map(|()| paid)
+        return Ok((paid, false));
+    }
+    let (end_height, mut payments) = search_new_blocks(&search).await?;
+    if let Some(cutoff) = cutoff {
+        // An archive may lack those blocks for good.
+        match EarlierChains::search_chains(&search, &[Some(cutoff)], u64::MAX).await {
+            Ok(earlier) => payments = earlier.list_with(payments),
+            Err(error) => eprintln!(
+                "Warning: the {} rows that earlier runs paid were not compared with the payments before the \
+                 recovery: {error:#}",
+                paid.len()
+            ),
+        }
+        payments.retain(|payment| !payment.is_before(cutoff));
+    }
+    if let Some(paid_slot) = paid_slot {
+        let slot_duration_ms = client.get_genesis().genesis.slot_duration_ms;
+        payments.retain(|payment| {
+            payment
+                .record
+                .as_ref()
+                .is_some_and(|record| is_in_copy_period(record.slot, paid_slot, slot_duration_ms))
+        });
+    }
+    check_paid_rows(&paid, &payments, end_height, journal).map(|()| (paid, true))
 }
 
 /// A state of the payer at which a search ends.
@@ -297,5 +321,19 @@ impl<'a> LaterPayments<'a> {
         let found = search.list_all_payments(bounds).await.context(SEARCH_ERROR)?;
         let later = found.into_iter().filter(|payment| payment.height >= search.first_height);
         Ok(self.payments.iter().cloned().chain(later).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repetition_counts_until_five_days_after_the_last_paid_row() {
+        for (slot_duration_ms, last_slot) in [(10, 43_201_000), (400, 1_081_000)] {
+            let results = [999, last_slot, last_slot + 1]
+                .map(|slot| is_in_copy_period(Slot(slot), Slot(1000), slot_duration_ms));
+            assert_eq!(results, [true, true, false]);
+        }
     }
 }

@@ -371,6 +371,31 @@ fn payout_keeps_its_inherited_batch_and_repeats_its_lost_batch() {
 }
 
 #[test]
+fn unfinished_payout_reports_the_repetitions_on_both_chains_once() {
+    let mut first = start_validator();
+    let shell = Shell::new(&first);
+    let repeat_row = |shell: &Shell, amount, reference| {
+        shell.run_json(&format!(
+            "transfer --to 2 --asset EUR --amount {amount} --reference {reference} --state-dir other"
+        ))
+    };
+    // A complete payout compares no row with a later payment.
+    shell.write_payout("pay.csv", &["RENT"]);
+    shell.run_json("payout pay.csv");
+    shell.write_payout("pay.csv", &["RENT", "SALARY", "BONUS"]);
+    shell.interrupt_command("payout pay.csv");
+    repeat_row(&shell, 2, "RENT");
+    repeat_row(&shell, 3, "SALARY");
+    let directory = write_successor(&mut first, "second");
+    let _second = first.start_successor("second");
+    let archive = SealedArchive::start(&directory, &directory, &[]).unwrap();
+    let shell = shell.with_archives(&[&archive.address]);
+    repeat_row(&shell, 4, "BONUS");
+    shell.assert_failure("payout pay.csv", "2 rows that this payout paid may be paid twice");
+    assert_eq!(shell.run_json("payout pay.csv")["already_paid"], 3);
+}
+
+#[test]
 fn a_wallet_resolves_its_transactions_of_the_ended_chain() {
     let mut first = start_validator();
     let (address, directory) = (first.cluster.get_rpc_address(0), first.cluster.get_directory().clone());

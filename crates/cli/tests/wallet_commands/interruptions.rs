@@ -422,6 +422,42 @@ fn cosigner_resolves_an_interrupted_settlement() {
 }
 
 #[test]
+fn cosigned_settlement_prevents_no_cancellation_of_an_own_transaction() {
+    let shell = Shell::start(1);
+    shell.run_text("wallet skip-nonce --key bob");
+    sign_settlement(&shell, "deal.json");
+    let settlement_id = interrupt_command(&shell, "settle submit deal.json");
+    let id = interrupt_command(&shell, "transfer --key bob --to carol --amount 3 --asset EUR");
+    let output = shell.build_command("resolve --key bob --cancel").output().unwrap();
+    let [stdout, stderr] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    assert!(!output.status.success() && stdout.contains(&format!("{id} will never apply")), "{output:?}");
+    assert!(stderr.contains(&format!("`mesa resolve {settlement_id}`")), "{stderr}");
+    shell.run_text("settle submit deal.json --state-dir other");
+    let reports = shell.run_json("resolve --key bob --cancel");
+    assert_eq!([&reports[0]["id"], &reports[0]["status"]], [&*settlement_id, "applied"]);
+    assert_eq!(reports.as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn sponsor_resolves_only_a_transfer_that_it_names() {
+    let shell = Shell::start(1);
+    let command = format!("{TRANSFER} --sponsor carol");
+    interrupt_command(&shell, &command);
+    assert_eq!(shell.run_json("resolve --key carol"), json!([]));
+    assert_eq!(shell.run_json("resolve --key alice")[0]["status"], "applied");
+    let id = interrupt_command(&shell, &command);
+    assert_eq!(shell.run_json(&format!("resolve {id} --key carol"))[0]["status"], "applied");
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000010.00");
+}
+
+#[test]
+fn signer_needs_no_directory_at_its_state_path() {
+    let shell = Shell::start(1);
+    shell.run_text("settle create deal.json --leg alice,bob,11,USD --expires-in 1h");
+    shell.run_text("settle sign deal.json --key alice --yes --state-dir /dev/null/state");
+}
+
+#[test]
 fn an_order_or_an_extension_with_other_terms_is_no_repetition() {
     let order = "order place --key alice --side buy --quantity 1 --price 1";
     let extension = "hold extend --key alice --to bob --id 1";

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use mesa_client::SignedTransaction;
-use mesa_types::{ChainId, Hash, Slot, Transaction, TransactionId, WalletId};
+use mesa_types::{ChainId, Hash, Instruction, Slot, Transaction, TransactionId, WalletId};
 
 use super::{
     Attempt, ENDED_EXTENSION, Entry, Journal, JournalState, PENDING_EXTENSION, Record, UNPROVEN_EXTENSION,
@@ -23,7 +23,7 @@ pub struct StateDirectory {
 /// Maps a missing file to `None`.
 pub(super) fn allow_missing<T>(result: std::io::Result<T>) -> std::io::Result<Option<T>> {
     match result {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(None),
         result => result.map(Some),
     }
 }
@@ -60,7 +60,8 @@ impl StateDirectory {
 
     /// Whether a command has written to this directory or to that of an earlier chain.
     pub(super) fn is_used(&self) -> bool {
-        !matches!(self.path.try_exists(), Ok(false)) || self.predecessors.iter().any(Self::is_used)
+        !matches!(allow_missing(self.path.metadata()), Ok(None))
+            || self.predecessors.iter().any(Self::is_used)
     }
 
     /// Lists the chains that have a directory in `root`.
@@ -175,11 +176,16 @@ impl StateDirectory {
     }
 
     /// Opens the journals of the interrupted commands whose transaction has another sender and the signature of `wallet`.
-    pub fn open_cosigned(&self, wallet: WalletId) -> anyhow::Result<Vec<Journal>> {
+    /// Unless it is transaction `id`, this omits one for which `wallet` pays only the fee, because its sender needs the report.
+    pub fn open_cosigned(&self, wallet: WalletId, id: Option<TransactionId>) -> anyhow::Result<Vec<Journal>> {
         let mut journals = Vec::new();
         for (path, journal_state) in self.read_journals("", PENDING_EXTENSION)? {
             let Some(Attempt { transaction, .. }) = journal_state.get_command_attempt() else { continue };
-            if Transaction::decode(&transaction.bytes)?.body.cosigners.contains(&wallet) {
+            let body = Transaction::decode(&transaction.bytes)?.body;
+            let omits_sponsor = body.is_sponsored
+                && id != Some(transaction.id)
+                && !matches!(body.instruction, Instruction::Settle { .. });
+            if body.cosigners[usize::from(omits_sponsor)..].contains(&wallet) {
                 let file = lock_if_idle(&path)?.with_context(|| journal_state.describe_running_command())?;
                 journals.push(Journal::load(path, file, self.chain_id)?);
             }

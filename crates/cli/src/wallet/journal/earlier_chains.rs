@@ -24,6 +24,17 @@ pub struct ArchivedTransaction<'a> {
 }
 
 impl JournalState {
+    /// Returns the `comparison` of the [`Record::Inherited`] with `paid_entries`. This journal's chain has `generation`.
+    fn restore_comparison(&self, paid_entries: &[Entry], generation: usize) -> (usize, Option<Cutoff>) {
+        let completed_attempts = self.attempts[..self.completed_attempt_count].iter();
+        let completed_rows = HashSet::<_>::from_iter(completed_attempts.map(|attempt| &attempt.row));
+        let height = self.compared_height.or(self.decisions.end_height);
+        (
+            paid_entries.iter().take_while(|entry| completed_rows.contains(&entry.row)).count(),
+            self.earlier_compared_cutoff.or(height.map(|height| Cutoff::EarlierChain { generation, height })),
+        )
+    }
+
     /// Returns the current decisions, with those under which the rows were sent that `paid_entries` lacks. Each
     /// confirmation keeps its cutoff, so it covers no later payment.
     fn restore_decisions(&self, paid_entries: &[Entry]) -> Decisions {
@@ -123,7 +134,8 @@ impl Journal {
             if earlier.path.extension() == Some(super::PENDING_EXTENSION.as_ref()) {
                 self.mark_pending(state)?;
             }
-            self.append_record(Record::Inherited { entries, decisions })?;
+            let comparison = Some(earlier.journal_state.restore_comparison(&entries, generation));
+            self.append_record(Record::Inherited { entries, decisions, comparison })?;
             earlier.mark_reported(state);
             break;
         }

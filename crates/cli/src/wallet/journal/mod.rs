@@ -76,6 +76,8 @@ pub struct JournalState {
     pub completed_attempt_count: usize,
     /// That of the last [`Record::Compared`] since then.
     pub compared_height: Option<u64>,
+    /// Where the comparison has stopped on an earlier chain, until this chain has a [`Record::Compared`].
+    pub earlier_compared_cutoff: Option<Cutoff>,
     /// The latest attempts of each transaction.
     attempt_indexes: HashMap<TransactionId, Range<usize>>,
     /// The length of the complete lines.
@@ -115,7 +117,14 @@ impl JournalState {
                 self.replaced_decisions.push(std::mem::replace(&mut self.decisions, decisions));
                 (self.version_2_rows, self.has_passed_checks) = (Vec::new(), true)
             }
-            Record::Inherited { entries, decisions } => {
+            Record::Inherited { entries, decisions, comparison } => {
+                if let Some((completed_count, cutoff)) = comparison {
+                    ensure!(
+                        completed_count <= entries.len(),
+                        "the completed count exceeds that of the entries"
+                    );
+                    (self.completed_attempt_count, self.earlier_compared_cutoff) = (completed_count, cutoff);
+                }
                 self.apply_record(Record::Decisions(decisions), chain_id)?;
                 self.apply_record(Record::Signed(entries), chain_id)?;
             }
@@ -162,9 +171,12 @@ impl JournalState {
             }
             Record::Repeated => self.is_repeated = true,
             Record::Searched(height) => self.decisions.end_height = Some(height),
-            Record::Compared(height) => self.compared_height = Some(height),
+            Record::Compared(height) => {
+                (self.compared_height, self.earlier_compared_cutoff) = (Some(height), None)
+            }
             Record::Completed => {
                 (self.completed_attempt_count, self.compared_height) = (self.attempts.len(), None);
+                self.earlier_compared_cutoff = None;
                 self.replaced_decisions.push(std::mem::take(&mut self.decisions));
             }
         }

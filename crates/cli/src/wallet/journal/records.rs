@@ -24,10 +24,14 @@ pub enum Record {
         confirmed_rows: Vec<RowKey>,
     },
     Decisions(Decisions),
-    /// What the payout had paid and decided on earlier chains.
+    /// What the payout had paid and decided on earlier chains, or a run's decisions with the rows that it skips.
     Inherited {
         entries: Vec<Entry>,
         decisions: Decisions,
+        /// Only after a recovery: the number of first `entries` that precede a [`Self::Completed`], and the cutoff before
+        /// which each repetition of the others has been reported.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        comparison: Option<(usize, Option<Cutoff>)>,
     },
     Signed(Vec<Entry>),
     /// The transaction, the index and the ending of each failed payment of a batch. It precedes the batch's ending.

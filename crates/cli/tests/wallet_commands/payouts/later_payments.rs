@@ -137,6 +137,71 @@ fn repetition_during_the_third_run_is_reported_once() {
     assert_eq!(shell.run_json(PAY)["already_paid"], 2);
 }
 
+fn build_pruned_response(request: &Value) -> Value {
+    let data = json!({ "name": "history_unavailable", "isPermanent": true });
+    json!({ "jsonrpc": "2.0", "id": request["id"], "error": { "code": 2005, "message": "pruned", "data": data } })
+}
+
+#[test]
+fn payout_that_stops_after_its_first_record_pays_no_skipped_row_after_pruning() {
+    let shell = Shell::start(1);
+    write_list(&shell, "pay.csv", &["2,1,EUR,a"]);
+    shell.run_text(REPEAT_FIRST_ROW);
+    shell.run_text(&format!("{PAY} --skip-paid"));
+    let mut paths =
+        std::fs::read_dir(get_state_path(&shell, "state")).unwrap().map(|entry| entry.unwrap().path());
+    let path = paths.find(|path| path.extension() == Some("ended".as_ref())).unwrap();
+    let text = std::fs::read_to_string(&path).unwrap();
+    // The header is written with the first record.
+    std::fs::write(&path, String::from_iter(text.split_inclusive('\n').take(2))).unwrap();
+    let prune_first_block = |_: &str, request: &mut Value| {
+        (request["method"] == "getRawBlocks" && request["params"]["firstHeight"] == 1)
+            .then(|| build_pruned_response(request))
+    };
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    proxy.set_faults(Faults { intercept_request: Some(prune_first_block), ..Faults::default() });
+    assert_eq!(shell.run_json(&format!("{PAY} --skip-paid --rpc {}", proxy.address))["already_paid"], 1);
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000001.00");
+}
+
+#[test]
+fn failed_run_on_a_pruned_node_leaves_the_comparison_to_the_next() {
+    let shell = Shell::start(1);
+    write_list(&shell, "pay.csv", &["2,1,EUR,a", "2,20,EUR,b"]);
+    interrupt_payout(&shell, "pay.csv", true);
+    shell.run_text("resolve --key alice");
+    shell.run_text(REPEAT_FIRST_ROW);
+    let prune_blocks = |_: &str, request: &mut Value| {
+        (request["method"] == "getRawBlocks").then(|| build_pruned_response(request))
+    };
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    proxy.set_faults(Faults { intercept_request: Some(prune_blocks), ..Faults::default() });
+    // Its wallet does not exist, so the run fails after the comparison.
+    write_list(&shell, "pay.csv", &["2,1,EUR,a", "2,20,EUR,b", "999,300,EUR,c"]);
+    shell.assert_failure(&format!("{PAY} --rpc {}", proxy.address), "were not compared");
+    write_list(&shell, "pay.csv", &["2,1,EUR,a", "2,20,EUR,b"]);
+    shell.assert_failure(PAY, "May be paid twice: line 2:");
+}
+
+#[test]
+fn resolve_reports_the_row_of_a_payout_that_skipped_the_settlement_of_another_sender() {
+    let shell = Shell::start(1);
+    write_list(&shell, "pay.csv", &["2,1,EUR,a", "2,20,EUR,b"]);
+    let settlement = shell.run_json(sign_settlement(&shell, 1, "a"));
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    proxy.set_faults(Faults { dropped_method: Some("submitAndWait"), ..Faults::default() });
+    let mut child =
+        shell.build_command(&format!("{PAY} --skip-paid --rpc {}", proxy.address)).spawn().unwrap();
+    while proxy.list_parameters("submitAndWait").is_empty() {
+        assert_eq!(child.try_wait().unwrap(), None);
+    }
+    child.kill().unwrap();
+    child.wait().unwrap();
+    let report = shell.run_json("resolve --key alice --cancel")[0].take();
+    assert!(report["id"] != settlement["id"] && report["status"] == "superseded", "{report}");
+    assert_eq!(shell.run_json("resolve --key alice"), json!([]));
+}
+
 #[test]
 fn payout_continues_its_search_after_its_start_is_pruned() {
     static PRUNED_HEIGHT: AtomicU64 = AtomicU64::new(0);
@@ -148,10 +213,7 @@ fn payout_continues_its_search_after_its_start_is_pruned() {
             "getRawBlocks" => parameters["firstHeight"].as_u64()?,
             _ => return None,
         };
-        let data = json!({ "name": "history_unavailable", "isPermanent": true });
-        let error = json!({ "code": 2005, "message": "pruned", "data": data });
-        (first_height <= PRUNED_HEIGHT.load(Ordering::Relaxed))
-            .then(|| json!({ "jsonrpc": "2.0", "id": request["id"], "error": error }))
+        (first_height <= PRUNED_HEIGHT.load(Ordering::Relaxed)).then(|| build_pruned_response(request))
     };
     let shell = Shell::start(1);
     let rows = Vec::from_iter((0..16).map(|index| format!("2,0.01,EUR,row-{index}"))).join("\n");

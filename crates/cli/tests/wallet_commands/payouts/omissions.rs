@@ -452,6 +452,33 @@ fn node_that_does_not_prove_its_payment_stops_no_payout_that_two_others_confirm(
 }
 
 #[test]
+#[should_panic(expected = "an invented hold stops the payout")]
+fn known_issue_node_invents_a_hold_with_a_pruned_record() {
+    let shell = Shell::start(4);
+    shell.run_text("hold place --key alice --to carol --amount 900 --asset EUR --expires-in 1h");
+    let record = shell.run_json("transfer --key alice --to bob --amount 1")["record"].take();
+    let since = format_since(&send_later_transfer(&shell, &record));
+    write_list(&shell, "pay.csv", &["3,5,EUR,wage"]);
+    let prune_first_nonce = |response: &mut Value| {
+        if response["result"]["value"]["nonce"] == 0 {
+            report_pruned_history(response)
+        }
+    };
+    let response_alteration = Some(("getTransactionByNonce", prune_first_nonce as fn(&mut Value)));
+    let faults = Faults { response_alteration, ..Faults::default() };
+    let proxies =
+        Vec::from_iter(shell.cluster.list_rpc_addresses().iter().map(|address| Proxy::start(address, None)));
+    proxies.iter().for_each(|proxy| proxy.set_faults(faults));
+    let addresses = Vec::from_iter(proxies.iter().map(|proxy| &*proxy.address)).join(",");
+    let command = format!("payout pay.csv --key alice --dry-run {since} --rpc {addresses}");
+    shell.run_text(&command);
+    let set_row_amount = |page: &mut Value| page["items"][0]["amount"] = json!("500");
+    proxies[0].set_faults(Faults { alteration: Some(("getHolds", set_row_amount)), ..faults });
+    let error = String::from_utf8(shell.build_command(&command).output().unwrap().stderr).unwrap();
+    assert!(!error.contains("line 2: live hold 0"), "an invented hold stops the payout");
+}
+
+#[test]
 fn unrelated_live_hold_needs_no_nonce_before_the_search() {
     let shell = Shell::start(4);
     shell.run_text("hold place --key alice --to bob --amount 900 --asset EUR --expires-in 1h");
