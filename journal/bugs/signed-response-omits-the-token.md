@@ -12,3 +12,15 @@
 | `findTransactions` | The signed result has `isRestricted`. No confirmation uses it |
 
 **Verdict.** No filtered answer confirms an absence. A batch's record or a block receipt that is filtered for only some of the client's keys can confirm an equally filtered one. Each listed address counts as at most one validator, so that needs as many faulty addresses as the confirmation needs validators.
+
+**Second reader** (another model, also by reading). I agree. I compared every caller of `confirm_by_stake`, `confirm_answer` and `identify_node` with `access/rules.rs`. The table lacks these signed reads, and none changes the verdict:
+
+| Signed read | With other tokens |
+| --- | --- |
+| `getTransactionStatuses` | `forbidden` for an executed transaction, never `superseded` or `expired` |
+| `getBlock`, `getHeaders`, `findHeight` | The compared fields are never hidden |
+| `submit`, after a `forbidden` lookup | All events, and each hidden balance has `isHidden` |
+
+A payout concludes an absence from `getHistory` of the payer's account. Each token that may read it also shows the payer's whole batch.
+
+The faulty addresses in the verdict need not be validators: relays that hold no stake suffice. They can confirm a batch's record that lacks the payment to one of the client's two wallets. I found no command that concludes an absence from such a record, but a program could.
