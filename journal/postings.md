@@ -7,7 +7,7 @@ A bank with 500,000 customers needed 500 subscriptions, and their resume from 60
 ## Decisions
 
 - The feed scans blocks and filters them. No index by guardian exists, so a catch-up costs the same for every bank, and the client reads 8 ranges at once.
-- `guardian` is evaluated in the current state, because no node keeps past policies. [Access control](access-control.md) follows the same rule.
+- `guardian` is evaluated in the current state, as in [access control](access-control.md), and in the node's [record of removals](bugs/export-omits-former-customer.md).
 - The exporter syncs its output before it replaces the cursor file, and truncates the output to the cursor's length at a start. A pipe cannot be truncated, so it takes no cursor file.
 
 ## Test

@@ -1,23 +1,30 @@
-# The export omits the last postings of a former customer (partly fixed)
+# The export omits the last postings of a former customer
 
 **Found by** a model tester of other systems' bug reports.
 
 **Symptom.** A customer paid, and removed the guardian before the next `export postings --guardian`. That run succeeded without the payment.
 
-**Cause.** A node evaluates the filter in its current state. It keeps no past policy, and `set_guardians` emits no event.
+**Cause.** A node evaluated the filter in its current state. It kept no past policy, and `set_guardians` emits no event.
 
-**Fix.** The cursor file lists the wallets that have a row. After the last page, and periodically with `--follow`, the export reads their guardians in a later state. It names each wallet that has left, forgets it, and fails. The report precedes the commit, so a crash can only repeat it.
-The export cannot fetch the missing rows itself, because a private node refuses them to a former guardian.
+**First attempt** (820b5f6f). The export listed the wallets with a row in its cursor file, read their guardians after each run, and failed once for each that had left. Ordinary churn then stopped every export, and so could a stranger who named the guardian and left. A wallet that joined and left between two runs was still omitted.
 
-**Cost.** One `getWallet` per customer and check, and about 8 bytes of the cursor file. A check of 50,000 ids that no wallet has took 2 s on loopback, with a development build on a loaded host. Each 20,000 customers add 200 ms between commits and 10 s between checks. Every removal fails one run, even if no row is missing, and a stranger can cause that by naming the guardian and leaving.
+**Fix.** The invariant: above a node's `completeAfterHeight`, the filter selects a posting exactly if the wallet had the guardian at that transaction or at a later one.
 
-**Still open.** The export does not know a wallet that joined and left between two runs, or that has no row under this cursor file. A cursor file of 0.4.0 lists none. It also misses a wallet that has returned before the check. These options were examined, but not built:
+- The store records the wallet, the guardian, the height and the entry index of each removal, before the block becomes visible. It reads the block's entries, because the delta lacks a guardian that one block both adds and removes.
+- A former guardian gets only postings that it was allowed to read just before the removal, so the access rule is unchanged.
+- A restart replays only the blocks above the last snapshot, which is too little for a nightly export. So the record is saved before each snapshot is published. If that file does not reach the loaded snapshot, the record starts there.
+- Each page and notification states the record's start, because a feed can fail over. The first attempt's check now fails a run only if it has read a block up to that height, and not for a wallet that the same node has selected.
+- The served-answer check takes the selection as an input, and its samples have no `guardian`. A wrong record is therefore undetected, as a wrong policy is.
 
-| Option | Verdict |
+**Cost.** The store reads the instruction tag of each confirmed entry, which was not measured. Each snapshot replaces one more file, of 20 bytes per removal and at most 5 MB. The export still makes one `getWallet` per customer and check, to forget former customers: 50,000 took 2 s on loopback, with a development build.
+
+**Still open.** A node does not know the removals below the snapshot from which it started after a state sync, an upgrade from 0.4.0 or the loss of the file. It also drops the oldest beyond 262,144, which a stranger can cause for the fees of about 75,000 transactions. For those blocks the export warns, and fails for a wallet with an earlier row, even if no row is missing. It omits a wallet without one.
+
+| Option for that remainder | Verdict |
 | --- | --- |
-| Also select each wallet that has sent `set_guardians` since the block | Its earlier guardians are unknown, so a bank would get other banks' customers, also on a private node |
-| Find those guardians in the wallet's earlier transactions | The search is unbounded, and fails on a pruned node, also for other banks' customers |
-| Each node records the removals that it executes | It has a gap after a state sync or an upgrade, and a gateway could not serve the history store's blocks |
-| `set_guardians` emits an event for each removed guardian, and the history indexes it | Complete. It needs a rules version in both executors, and access control must grant a former guardian the earlier blocks |
+| Fail for every such block | The first export would fail on every upgraded network and every new gateway, with no node that could serve it |
+| Also select each wallet that has sent `set_guardians` since the block | Its earlier guardians are unknown, so a bank would get other banks' customers |
+| Rebuild the record from the genesis and all blocks | Not built. It reads the whole history, which a pruned node lacks |
+| `set_guardians` emits an event for each removed guardian, and the history indexes it | Not built. It is complete only from a new rules version on |
 
-**Tests.** `test_export_fails_once_for_a_former_customer` and `test_following_export_fails_for_a_former_customer`. `test_known_issue_export_omits_a_former_customer_without_a_row` is expected to fail.
+**Tests.** `guardian_filter_selects_a_former_customer_up_to_its_removal`, the unit tests of `guardian_removals.rs`, and `python/tests/test_export.py`. There, `test_known_issue_export_omits_an_unrecorded_customer_without_a_row` is expected to fail.

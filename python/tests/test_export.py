@@ -2,15 +2,20 @@
 
 import json
 import subprocess
+from collections.abc import Iterator
+from dataclasses import dataclass
 from pathlib import Path
 
 import pytest
 from conftest import PROGRAM, Cluster, run_cluster
 from known_issues import KnownIssueError, known_issue
 from test_known_issues import BOB, CAROL, PRIVATE_TUNING, run_command
-from test_known_storage_issues import wait_until
+from test_known_storage_issues import Network, Node, network, wait_until
+
+__all__ = ["network"]
 
 EXPORT = "export postings --guardian carol --cursor-file postings.cursor --out postings.jsonl"
+SNAPSHOT_SETTINGS = ["snapshot_interval_blocks = 20", "snapshot_min_interval_s = 1"]
 
 
 def read_references(cluster: Cluster) -> list[str]:
@@ -19,48 +24,104 @@ def read_references(cluster: Cluster) -> list[str]:
     return [row["reference"] for row in map(json.loads, lines) if row["type"] == "debit"]
 
 
+def pay_as_customer(cluster: Cluster, name: str, reference: str) -> None:
+    """The wallet `name` has the guardian only during one payment."""
+    run_command(cluster, f"wallet set-guardians carol --key {name}")
+    run_command(cluster, f"transfer --key {name} --to carol --amount 10 --reference {reference}")
+    run_command(cluster, f"wallet remove-guardians --key {name}")
+
+
 @pytest.mark.parametrize("tuning", [[], PRIVATE_TUNING], ids=["local", "private"])
-def test_export_fails_once_for_a_former_customer(tmp_path: Path, tuning: list[str]) -> None:
+def test_export_has_a_former_customer_up_to_its_removal(tmp_path: Path, tuning: list[str]) -> None:
     with run_cluster(tmp_path / "mesa-data", 1, "slot_duration_ms=4", tuning=tuning) as cluster:
-        for name in ("alice", "bob"):
-            run_command(cluster, f"wallet set-guardians carol --key {name}")
+        run_command(cluster, "wallet set-guardians carol --key bob")
         run_command(cluster, "transfer --key bob --to alice --amount 10 --reference FIRST")
-        run_command(cluster, EXPORT)
-        # The cursor file must remember the customer across a run without its rows.
         run_command(cluster, EXPORT)
         run_command(cluster, "transfer --key bob --to alice --amount 900000 --reference CLOSING")
         run_command(cluster, "wallet remove-guardians --key bob")
-        run_command(cluster, "transfer --key alice --to bob --amount 1 --reference OTHER")
-        result = run_command(cluster, EXPORT, check=False)
-        assert result.returncode == 1 and result.stderr.count("has removed guardian") == 1, result.stderr
-        assert f"wallet {BOB} has removed guardian {CAROL}" in result.stderr
-        assert "CLOSING" in run_command(cluster, f"statement {BOB} --access-key bob").stdout
-        run_command(cluster, EXPORT)
-        assert read_references(cluster) == ["FIRST", "OTHER"]
+        run_command(cluster, "transfer --key bob --to alice --amount 1 --reference LATER")
+        pay_as_customer(cluster, "alice", "BETWEEN")
+        assert run_command(cluster, EXPORT).stderr == ""
+        assert read_references(cluster) == ["FIRST", "CLOSING", "BETWEEN"]
+        assert json.loads((tmp_path / "postings.cursor").read_text())["customers"] == []
 
 
-def test_following_export_fails_for_a_former_customer(cluster: Cluster) -> None:
-    run_command(cluster, "wallet set-guardians carol --key bob")
-    run_command(cluster, "transfer --key bob --to alice --amount 10 --reference FIRST")
+def test_following_export_continues_after_a_removal(cluster: Cluster) -> None:
+    cursor_path = cluster.directory.parent / "postings.cursor"
     command = [PROGRAM, *EXPORT.split(), "--follow", f"--rpc={cluster.addresses[0]}"]
     with subprocess.Popen(
         command, cwd=cluster.directory.parent, stderr=subprocess.PIPE, text=True
     ) as process:
         try:
-            wait_until("the payment is exported", lambda: read_references(cluster) == ["FIRST"])
-            run_command(cluster, "wallet remove-guardians --key bob")
-            assert f"wallet {BOB} has removed guardian" in process.communicate(timeout=300)[1]
+            run_command(cluster, "wallet set-guardians carol --key bob")
+            wait_until("bob is a customer", lambda: json.loads(cursor_path.read_text())["customers"])
+            pay_as_customer(cluster, "bob", "FIRST")
+            wait_until("the check has run", lambda: not json.loads(cursor_path.read_text())["customers"])
+            assert process.poll() is None
+            pay_as_customer(cluster, "bob", "SECOND")
+            wait_until("both are exported", lambda: read_references(cluster) == ["FIRST", "SECOND"])
         finally:
             process.kill()
-    assert process.returncode == 1
+        assert process.communicate()[1] == ""
+
+
+@dataclass
+class RestartableCluster:
+    network: Network
+    node: Node
+    cluster: Cluster
+
+    def restart_from_later_snapshot(self, keeps_record: bool) -> None:
+        """Without the record of removals, the node starts as it does after a state sync."""
+        # The next snapshot may have begun before the last transaction was finalized.
+        self.node.wait_for_blocks(40)
+        count = self.node.read_log().count("snapshot published") + 2
+        wait_until("two more snapshots", lambda: self.node.read_log().count("snapshot published") >= count)
+        self.node.kill_process()
+        if not keeps_record:
+            (self.node.directory / "data/history/guardian-removals").unlink()
+        self.network.start_node(self.node, *SNAPSHOT_SETTINGS)
+        self.node.wait_for_blocks(1)
+
+
+@pytest.fixture
+def restartable(network: Network) -> Iterator[RestartableCluster]:
+    [node] = network.create_validators(1)
+    network.start_node(node, *SNAPSHOT_SETTINGS)
+    node.wait_for_blocks(1)
+    yield RestartableCluster(network, node, Cluster(network.directory / "mesa-data", "", [node.address], []))
+
+
+def test_export_has_a_former_customer_after_a_restart(restartable: RestartableCluster) -> None:
+    pay_as_customer(restartable.cluster, "bob", "CLOSING")
+    restartable.restart_from_later_snapshot(keeps_record=True)
+    assert run_command(restartable.cluster, EXPORT).stderr == ""
+    assert read_references(restartable.cluster) == ["CLOSING"]
+
+
+def test_export_fails_once_for_a_removal_that_the_node_lacks(restartable: RestartableCluster) -> None:
+    cluster = restartable.cluster
+    for name in ("alice", "bob"):
+        run_command(cluster, f"wallet set-guardians carol --key {name}")
     run_command(cluster, EXPORT)
+    pay_as_customer(cluster, "bob", "CLOSING")
+    restartable.restart_from_later_snapshot(keeps_record=False)
+    pay_as_customer(cluster, "alice", "RECORDED")
+    result = run_command(cluster, EXPORT, check=False)
+    assert result.returncode == 1 and result.stderr.count("has removed guardian") == 1, result.stderr
+    assert f"wallet {BOB} has removed guardian {CAROL}" in result.stderr
+    assert "CLOSING" in run_command(cluster, f"statement {BOB}").stdout
+    assert run_command(cluster, EXPORT).stderr == ""
+    assert read_references(cluster) == ["RECORDED"]
 
 
 @known_issue
-def test_known_issue_export_omits_a_former_customer_without_a_row(cluster: Cluster) -> None:
-    run_command(cluster, EXPORT)
-    run_command(cluster, "wallet set-guardians carol --key bob")
-    run_command(cluster, "transfer --key bob --to alice --amount 900000 --reference CLOSING")
-    run_command(cluster, "wallet remove-guardians --key bob")
-    if run_command(cluster, EXPORT, check=False).returncode == 0 and not read_references(cluster):
+def test_known_issue_export_omits_an_unrecorded_customer_without_a_row(
+    restartable: RestartableCluster,
+) -> None:
+    pay_as_customer(restartable.cluster, "bob", "CLOSING")
+    restartable.restart_from_later_snapshot(keeps_record=False)
+    result = run_command(restartable.cluster, EXPORT, check=False)
+    assert "has not recorded the removals" in result.stderr
+    if result.returncode == 0 and not read_references(restartable.cluster):
         raise KnownIssueError("the export has succeeded without a debit that was made under the guardian")

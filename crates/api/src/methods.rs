@@ -301,7 +301,7 @@ define_read_methods! {
         pub after_chain_id: Option<mesa_types::ChainId>,
         /// The highest height to include.
         pub max_height: Option<u64>,
-        /// Selects the wallets that have this guardian when the server reads the block.
+        /// Selects the wallets that have this guardian, and those that had it, up to its removal.
         pub guardian: Option<WalletId>,
         /// Selects the accounts in this asset.
         pub asset: Option<AssetId>,

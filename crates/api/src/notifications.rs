@@ -71,6 +71,9 @@ define_objects! {
         pub previous_height: u64,
         /// The content.
         pub update: Update,
+        /// Set for `postings` with `guardian`, as in a page of `getPostings`.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub complete_after_height: Option<u64>,
     }
 
     /// Ends one subscription, or the connection.

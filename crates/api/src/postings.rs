@@ -52,7 +52,7 @@ define_objects! {
     #[derive(Copy, Default)]
     #[serde(deny_unknown_fields)]
     pub struct PostingFilter {
-        /// Selects the wallets that have this guardian when the server reads the block.
+        /// Selects the wallets that have this guardian, and those that had it, up to its removal.
         pub guardian: Option<WalletId>,
         /// Selects the accounts in this asset.
         pub asset: Option<AssetId>,

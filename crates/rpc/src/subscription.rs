@@ -106,6 +106,7 @@ impl Subscription {
                 block_id: Some(position.block_id),
                 previous_height: start.height,
                 update,
+                complete_after_height: None,
             };
             Ok(Self {
                 request,
@@ -349,6 +350,11 @@ impl Cursor {
         restrict_update(backend, &self.client, &self.request.topic, &mut update)?;
         let Self { request: Subscribe { subscription, commitment, .. }, height, previous_height, .. } = *self;
         let (context, block_id) = (Context { slot, height, commitment }, Some(block_id));
-        encode_update(&self.client, Notification { subscription, context, block_id, previous_height, update })
+        let has_guardian = matches!(self.request.topic, Topic::Postings(filter) if filter.guardian.is_some());
+        let complete_after_height = has_guardian.then(|| backend.store.get_removal_start_height());
+        encode_update(
+            &self.client,
+            Notification { subscription, context, block_id, previous_height, update, complete_after_height },
+        )
     }
 }

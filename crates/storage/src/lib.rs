@@ -16,6 +16,7 @@ mod disk_space;
 mod error;
 mod file_system;
 mod files;
+mod guardian_removals;
 mod history;
 mod history_reader;
 mod log;

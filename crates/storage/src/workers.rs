@@ -10,6 +10,7 @@ use crate::background::{PacedWriter, StopSignal, run_at_low_priority};
 use crate::chain::{Chain, ChainEntry};
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{self, NamedFile};
+use crate::guardian_removals::GuardianRemovals;
 use crate::history::History;
 use crate::snapshot::capture::SnapshotCapture;
 use crate::snapshot::diff::DiffParent;
@@ -51,6 +52,7 @@ pub(crate) struct Shared {
     pub history_store: Option<crate::history::sealed::HistoryStore>,
     pub median_bounds: crate::history::block_time::MedianBounds,
     pub time_descents: TimeDescents,
+    pub guardian_removals: GuardianRemovals,
     pub pins: HeightPins,
     pub changes: ChangeIndexes,
     /// The last height that the history thread has stored.
@@ -305,6 +307,7 @@ impl Shared {
                 return Ok(StorageEvent::SnapshotUnverified { height, error });
             }
         }
+        self.guardian_removals.save_record(height);
         self.directory.publish_snapshot(&file.path, capture.sidecar.clone())?;
         let older_height = self.directory.list_snapshot_heights()?.pop().unwrap_or(0);
         self.older_snapshot_height.store(older_height, Ordering::Relaxed);

@@ -49,6 +49,8 @@ class Page(_Model, Generic[T]):
     previous_chain_id: str | None = None
     is_restricted: bool | None = None
     """Whether `findTransactions` searched only the wallets of the access keys. Release 0.4.0 omits it."""
+    complete_after_height: int | None = None
+    """For `getPostings` with a guardian: blocks up to this height may lack a former customer's postings."""
 
 
 class ErrorData(_Model):
@@ -796,3 +798,4 @@ class Notification(_Model):
     previous_height: int
     update: Update
     block_id: str
+    complete_after_height: int | None = None

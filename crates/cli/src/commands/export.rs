@@ -17,7 +17,7 @@ use mesa_client::Cursor;
 use mesa_types::ChainId;
 
 use self::cursor_file::CursorFile;
-use self::customers::{describe_removal, find_former_customers};
+use self::customers::{describe_gap, describe_removal};
 use crate::output::{OutputFormat, escape_json, print_diagnostic};
 use crate::wallet::catalog::Catalog;
 use crate::wallet::keys::{WalletArgument, parse_wallet};
@@ -114,13 +114,14 @@ async fn export_postings(arguments: PostingsArguments, format: OutputFormat) -> 
     cursor_file.as_mut().map_or(Ok(()), |file| file.commit_rows(cursor, &customers))?;
     let last_height = if arguments.follow { u64::MAX } else { feed.get_tip_height() };
     let (mut commit_time, mut check_time, mut row_count) = (Instant::now(), Instant::now(), 0);
+    let mut had_gap = false;
     loop {
         let (is_complete, interval_factor) =
-            (cursor.height >= last_height, 1 + (customers.len() / CUSTOMERS_PER_INTERVAL) as u32);
+            (cursor.height >= last_height, 1 + (customers.get_count() / CUSTOMERS_PER_INTERVAL) as u32);
         let is_check_due =
             arguments.follow && check_time.elapsed() >= CUSTOMER_CHECK_INTERVAL * interval_factor;
         if let Some(guardian) = filter.guardian.filter(|_| is_complete || is_check_due) {
-            match find_former_customers(&client, guardian, &customers).await {
+            match customers.remove_former_customers(&client, guardian).await {
                 Err(error) if arguments.follow && error.is_retryable() => {
                     print_diagnostic(format_args!(
                         "warning: cannot check the customers' guardians yet: {error}"
@@ -161,7 +162,14 @@ async fn export_postings(arguments: PostingsArguments, format: OutputFormat) -> 
             None => output.write_all(&lines).context("cannot write the output")?,
         }
         if filter.guardian.is_some() {
-            customers.extend(batch.postings.iter().map(|posting| posting.wallet));
+            let complete_after_height = feed.get_complete_after_height();
+            let has_gap = customers.add_batch(&batch.postings, cursor.height, complete_after_height);
+            if !std::mem::replace(&mut had_gap, has_gap) && has_gap {
+                print_diagnostic(format_args!(
+                    "warning: {}",
+                    describe_gap(cursor.height, complete_after_height)
+                ));
+            }
         }
         (cursor, row_count) = (batch.cursor, row_count + batch.postings.len());
         if commit_time.elapsed() >= COMMIT_INTERVAL * interval_factor || cursor.height >= last_height {
@@ -173,7 +181,6 @@ async fn export_postings(arguments: PostingsArguments, format: OutputFormat) -> 
         // The report precedes the commit, so that a crash can only repeat it.
         for wallet in &former_customers {
             eprintln!("error: {}", describe_removal(*wallet, guardian));
-            customers.remove(wallet);
         }
         cursor_file.as_mut().map_or(Ok(()), |file| file.commit_rows(cursor, &customers))?;
         let height = cursor.height;
@@ -184,6 +191,10 @@ async fn export_postings(arguments: PostingsArguments, format: OutputFormat) -> 
         anyhow::bail!(
             "the other wallets' postings are exported up to height {height}; repeat the command{options} to continue"
         );
+    }
+    if let Some(file) = cursor_file.as_mut().filter(|_| filter.guardian.is_some()) {
+        // The check has changed the customers.
+        file.commit_rows(cursor, &customers)?;
     }
     cursor_file.map_or(Ok(()), |file| file.check_no_further_bytes())?;
     let height = cursor.height;

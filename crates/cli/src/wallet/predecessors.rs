@@ -79,8 +79,9 @@ pub async fn read_page_across_chains<M: ReadMethod<Output = Page<TransactionReco
     }
     loop {
         let (info, method) = (client.get_genesis(), build_method(cursor, limit - items.len() as u32));
-        let Page { items: new_items, next_cursor, previous_chain_id, is_restricted: is_page_restricted } =
-            read_chain_page(&client, &method, options).await?;
+        let Page {
+            items: new_items, next_cursor, previous_chain_id, is_restricted: is_page_restricted, ..
+        } = read_chain_page(&client, &method, options).await?;
         is_restricted = merge_restrictions(is_restricted, is_page_restricted);
         if info.chain_id == own_id {
             is_own_chain_restricted = is_restricted;
@@ -111,7 +112,7 @@ pub async fn read_page_across_chains<M: ReadMethod<Output = Page<TransactionReco
             Err(error) if !items.is_empty() => eprintln!("warning: the list may be incomplete: {error}"),
             result => result?,
         }
-        return Ok(Page { items, next_cursor, previous_chain_id, is_restricted });
+        return Ok(Page { previous_chain_id, is_restricted, ..Page::new(items, next_cursor) });
     }
 }
 

@@ -25,10 +25,18 @@ pub struct PostingBatch {
     pub cursor: Cursor,
 }
 
+/// The postings of whole blocks.
+struct RangeOutput {
+    postings: Vec<Posting>,
+    last_height: u64,
+    /// The highest of its pages.
+    complete_after_height: Option<u64>,
+}
+
 /// The read of the blocks after the preceding range. Its output ends at a height up to `last_height`.
 struct RangeRead {
     last_height: u64,
-    task: JoinHandle<Result<(Vec<Posting>, u64), ClientError>>,
+    task: JoinHandle<Result<RangeOutput, ClientError>>,
 }
 
 impl Drop for RangeRead {
@@ -45,6 +53,7 @@ pub struct PostingFeed {
     height: u64,
     /// The latest block that was read from the server.
     tip: Context,
+    complete_after_height: Option<u64>,
     range_blocks: u64,
     ranges: VecDeque<RangeRead>,
     subscription: Option<Subscription>,
@@ -67,6 +76,7 @@ impl Client {
             filter,
             height,
             tip,
+            complete_after_height: None,
             range_blocks,
             ranges: VecDeque::new(),
             subscription: None,
@@ -87,14 +97,14 @@ impl Client {
     }
 }
 
-/// Reads pages up to `last_height`, or until they have a page of rows in whole blocks. Returns those and their last height.
+/// Reads pages up to `last_height`, or until they have a page of rows in whole blocks.
 async fn read_range(
     client: Client,
     mut request: GetPostings,
     options: ReadOptions,
     last_height: u64,
-) -> Result<(Vec<Posting>, u64), ClientError> {
-    let mut postings: Vec<Posting> = Vec::new();
+) -> Result<RangeOutput, ClientError> {
+    let (mut postings, mut complete_after_height) = (Vec::<Posting>::new(), Some(0));
     loop {
         let mesa_api::Response { context, value: page } = client.read(&request, options).await?;
         require!(
@@ -112,13 +122,17 @@ async fn read_range(
             request.cursor
         );
         postings.extend(page.items);
+        complete_after_height =
+            complete_after_height.zip(page.complete_after_height).map(|(first, second)| first.max(second));
         request.cursor = page.next_cursor;
         match &postings[..] {
-            _ if request.cursor.is_none() => return Ok((postings, last_height)),
+            _ if request.cursor.is_none() => {
+                return Ok(RangeOutput { postings, last_height, complete_after_height });
+            }
             [first, .., last] if postings.len() >= MAX_PAGE_POSTINGS && first.height < last.height => {
                 let height = last.height - 1;
                 postings.truncate(postings.partition_point(|posting| posting.height <= height));
-                return Ok((postings, height));
+                return Ok(RangeOutput { postings, last_height: height, complete_after_height });
             }
             _ => {}
         }
@@ -129,6 +143,12 @@ impl PostingFeed {
     /// Returns the height of the latest block when the feed was opened or last asked for it.
     pub fn get_tip_height(&self) -> u64 {
         self.tip.height
+    }
+
+    /// Returns the `completeAfterHeight` of the last batch: its blocks up to that height may lack the postings of a wallet
+    /// that has removed the filter's guardian. It is `None` without a guardian, and for a node of release 0.4.0.
+    pub fn get_complete_after_height(&self) -> Option<u64> {
+        self.complete_after_height
     }
 
     /// Waits for the next blocks. It is safe to cancel, and to call again after an error.
@@ -152,6 +172,7 @@ impl PostingFeed {
             }
             Some(subscription) => {
                 let notification = subscription.receive_notification().await?;
+                self.complete_after_height = notification.complete_after_height;
                 match notification.update {
                     Update::Postings { postings } => {
                         (postings, notification.context.height, notification.block_id)
@@ -186,8 +207,9 @@ impl PostingFeed {
             self.ranges.push_back(self.start_range(height, self.tip.height.min(height + self.range_blocks)));
         }
         let result = (&mut self.ranges[0].task).await;
-        let (postings, height) =
+        let RangeOutput { postings, last_height: height, complete_after_height } =
             result.map_err(|error| ClientError::from_transport("a validator", error))??;
+        self.complete_after_height = complete_after_height;
         let last_height = self.ranges.pop_front().map_or(height, |range| range.last_height);
         let block_count = height - self.height;
         let target_count = block_count * MAX_PAGE_POSTINGS as u64 / 2 / postings.len().max(1) as u64;

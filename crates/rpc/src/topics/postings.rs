@@ -1,5 +1,7 @@
 //! The postings feed: one decoded row for each change of a balance (`journal/postings.md`).
 
+use std::cmp::Ordering;
+
 use mesa_api::limits::MAX_PAGE_POSTINGS;
 use mesa_api::methods::GetPostings;
 use mesa_api::{
@@ -24,7 +26,8 @@ struct CachedAccount {
     record: Account,
     /// The height of `record`.
     height: u64,
-    is_selected: bool,
+    /// Its postings are selected in the block's receipts below this index.
+    end_index: u32,
     /// Set once a row names the account's wallet.
     audit: Option<AuditedOwner>,
 }
@@ -54,6 +57,7 @@ impl<'a> AccountCache<'a> {
         backend: &'a Backend,
         filter: PostingFilter,
         commitment: Commitment,
+        block_height: u64,
         receipts: impl Iterator<Item = ReceiptView<'r>>,
     ) -> RpcResult<Self> {
         let mut ids = Vec::new();
@@ -73,13 +77,24 @@ impl<'a> AccountCache<'a> {
             records.iter().map(|(record, _)| filter.guardian.and_then(|_| latest.get_wallet(record.wallet))),
         );
         let accounts = records.into_iter().zip(wallets).map(|((record, height), wallet)| {
-            let has_guardian = |guardian| {
-                let policy = wallet.and_then(|wallet| latest.get_policy(&wallet));
-                policy.is_some_and(|policy| policy.get_guardians().contains(&guardian))
+            let find_end_index = |guardian| {
+                let policy = latest.get_policy(&wallet?)?;
+                if policy.get_guardians().contains(&guardian) {
+                    return Some(u32::MAX);
+                }
+                // A former guardian gets only the postings that it was allowed to read before its removal.
+                let removal = backend.store.find_guardian_removal(record.wallet, guardian)?;
+                match removal.height.cmp(&block_height) {
+                    Ordering::Greater => Some(u32::MAX),
+                    Ordering::Equal => Some(removal.index + 1),
+                    Ordering::Less => None,
+                }
             };
-            let is_selected = filter.asset.is_none_or(|asset| asset == record.asset)
-                && filter.guardian.is_none_or(has_guardian);
-            CachedAccount { record, height, is_selected, audit: None }
+            let end_index = match filter.asset.is_none_or(|asset| asset == record.asset) {
+                true => filter.guardian.map_or(Some(u32::MAX), find_end_index).unwrap_or(0),
+                false => 0,
+            };
+            CachedAccount { record, height, end_index, audit: None }
         });
         Ok(Self { backend, commitment, accounts: ids.into_iter().zip(accounts).collect() })
     }
@@ -137,7 +152,7 @@ impl<'a> AccountCache<'a> {
                 (Event::Credit(change), previous) => (PostingKind::Credit, change, previous),
                 _ => continue,
             };
-            if !self.get_account(change.account).is_selected {
+            if execution.entry_index >= self.get_account(change.account).end_index {
                 continue;
             }
             let own_cause = body.as_ref().map(|body| (&body.instruction, body.instruction.get_reference()));
@@ -198,15 +213,17 @@ impl IndexedBlock {
             let verify = || verify_receipts(reference, header, result, receipts, result.compute_hash());
             let verified = reference.needs_verified_receipts(height).then(verify).transpose()?;
             let unread_receipts = receipts.iter().skip(first_index as usize);
-            let (mut cache, mut rows) =
-                (AccountCache::load_accounts(backend, filter, commitment, unread_receipts)?, Vec::new());
+            let (mut cache, mut rows) = (
+                AccountCache::load_accounts(backend, filter, commitment, height, unread_receipts)?,
+                Vec::new(),
+            );
             for (entry_index, receipt) in (0..).zip(receipts.iter()).skip(first_index as usize) {
                 let (entry, start) = (self.get_entry(entry_index), rows.len());
                 let execution =
                     Execution { slot: slot.0, height, entry_index, entry, receipt: receipt.as_bytes() };
                 cache.append_rows(&mut rows, execution, receipt, timestamp_ms)?;
                 let find_account = |id| cache.accounts.get(&AccountId(id));
-                let is_selected = |id| find_account(id).is_none_or(|account| account.is_selected);
+                let is_selected = |id| find_account(id).is_none_or(|account| entry_index < account.end_index);
                 reference.check_postings(
                     &rows[start..],
                     execution,
@@ -251,6 +268,8 @@ impl HistoryRead for GetPostings {
             byte_count += block.get_parts().1.as_bytes().len().max(MIN_BLOCK_BYTES);
             cursor = (height, last_index.unwrap_or(u32::MAX));
         }
-        Ok(Page::new(items, (cursor < end).then(|| backend.format_cursor(cursor))))
+        let page = Page::new(items, (cursor < end).then(|| backend.format_cursor(cursor)));
+        let complete_after_height = self.guardian.map(|_| backend.store.get_removal_start_height());
+        Ok(Page { complete_after_height, ..page })
     }
 }

@@ -222,6 +222,46 @@ async fn postings_are_decoded_and_filtered_alike_in_pages_and_notifications() {
 }
 
 #[tokio::test]
+async fn guardian_filter_selects_a_former_customer_up_to_its_removal() {
+    let fixture = Fixture::start().await;
+    fixture.chain.controls.lock().rules_version = Some(5);
+    let sign_policy = |wallet, nonce, guardian, threshold| {
+        let guardians = ShortList::try_from_iter([WalletId(guardian)]).unwrap();
+        let instruction = Instruction::SetGuardians { guardians, threshold, requires_approval: false };
+        fixture.sign_envelope(Envelope { fee: 1000, ..build_envelope(wallet, nonce) }, instruction)
+    };
+    // The last entry fails, so wallet 1 never has guardian 0.
+    fixture.chain.confirm_block(&[
+        sign_policy(2, 0, 3, 1),
+        fixture.sign_transfer(2, 1, 1),
+        sign_policy(1, 0, 0, 2),
+    ]);
+    // Wallet 2 has guardian 0 for a part of one block, whose delta has no policy of it.
+    fixture.chain.confirm_block(&[
+        sign_policy(2, 2, 0, 1),
+        fixture.sign_transfer(2, 3, 2),
+        sign_policy(2, 4, 3, 1),
+        fixture.sign_transfer(2, 5, 3),
+        sign_policy(1, 1, 3, 1),
+    ]);
+    fixture.chain.confirm_block(&[fixture.sign_transfer(2, 6, 4)]);
+    let (client, filter) =
+        (fixture.connect_client().await, PostingFilter { guardian: Some(WalletId(0)), asset: None });
+    for _ in ["in memory", "stored"] {
+        let request: GetPostings = serde_json::from_value(json!({"afterHeight": 0, "guardian": 0})).unwrap();
+        let page = client.read(&request, ReadOptions::CONFIRMED).await.unwrap().value;
+        let expected = [(1, 0, 0), (1, 1, 0), (1, 1, 1), (2, 0, 0), (2, 1, 0), (2, 1, 1), (2, 2, 0)];
+        assert_eq!(Vec::from_iter(page.items.iter().map(Posting::get_position)), expected);
+        let mut subscription =
+            client.subscribe(Topic::Postings(filter), Commitment::Confirmed, Some(1)).await.unwrap();
+        let notification = subscription.receive_notification().await.unwrap();
+        assert_eq!(notification.update, Update::Postings { postings: page.items[3..].to_vec() });
+        assert_eq!([page.complete_after_height, notification.complete_after_height], [Some(0); 2]);
+        store_blocks(&fixture);
+    }
+}
+
+#[tokio::test]
 async fn feed_has_each_posting_once_across_pages_and_a_failover() {
     let fixture = Fixture::start().await;
     let first_server = fixture.chain.start_server(build_config());

@@ -89,8 +89,9 @@ fn this_release_writes_the_committed_bytes() {
     write_directory(temporary.path(), &build_model());
     let [actual, expected] = [temporary.path(), &get_fixture_path()].map(|root| {
         let mut files = read_files(root);
-        // The first release has no such file.
+        // The first release has no such files.
         files.remove(Path::new("checkpoints"));
+        files.remove(Path::new("history/guardian-removals"));
         // The number of zeros after a segment's last batch is not part of the format.
         for (_, segment) in files.iter_mut().filter(|(name, _)| is_segment(name)) {
             while segment.pop_if(|byte| *byte == 0).is_some() {}

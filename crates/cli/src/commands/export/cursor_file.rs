@@ -4,7 +4,6 @@
 //! cursor file is replaced. Rows beyond that length may be another program's, so a restart does not remove them. It
 //! compares them with the rows that it would write.
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Seek, SeekFrom};
 use std::os::fd::{AsFd, AsRawFd};
@@ -14,8 +13,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context as _, bail, ensure};
 use mesa_api::PostingFilter;
 use mesa_client::Cursor;
-use mesa_types::{ChainId, WalletId};
+use mesa_types::ChainId;
 use serde::{Deserialize, Serialize};
+
+use super::customers::Customers;
 
 const VERSION: u32 = 1;
 const ROW_PREFIX: &[u8] = br#"{"height":"#;
@@ -23,8 +24,7 @@ const ROW_PREFIX: &[u8] = br#"{"height":"#;
 /// The content of the cursor file.
 #[derive(Serialize, Deserialize)]
 struct Content<C> {
-    /// See [`super::customers`].
-    #[serde(default)]
+    #[serde(flatten)]
     customers: C,
     #[serde(flatten)]
     progress: Progress,
@@ -88,7 +88,7 @@ impl CursorFile {
         output: &File,
         chain_id: ChainId,
         filter: PostingFilter,
-    ) -> anyhow::Result<(Self, BTreeSet<WalletId>)> {
+    ) -> anyhow::Result<(Self, Customers)> {
         ensure!(
             output.metadata()?.is_file(),
             "--cursor-file needs --out or `>> FILE`, because rows in a pipe cannot be withdrawn after a crash"
@@ -133,7 +133,7 @@ impl CursorFile {
                 last_byte == *b"\n",
                 "the output ends within a line; remove that line, or use another output"
             );
-            return Ok((file, BTreeSet::new()));
+            return Ok((file, Customers::default()));
         };
         ensure!(version == VERSION, "its version is {version}, expected {VERSION}");
         ensure!(
@@ -225,7 +225,7 @@ impl CursorFile {
     }
 
     /// Stores that the output has the rows up to `cursor`.
-    pub fn commit_rows(&mut self, cursor: Cursor, customers: &BTreeSet<WalletId>) -> anyhow::Result<()> {
+    pub fn commit_rows(&mut self, cursor: Cursor, customers: &Customers) -> anyhow::Result<()> {
         self.output.sync_data().context("cannot write the output")?;
         self.check_output()?;
         let (filter, output_inode) = (self.filter, self.output.metadata()?.ino());

@@ -1,0 +1,171 @@
+//! Records when a wallet removed a guardian, because the state has only the current ones
+//! (`journal/bugs/export-omits-former-customer.md`).
+//!
+//! The record has every removal in the confirmed blocks above its start height. It is saved before each snapshot is
+//! published, so the replay after a restart continues it. After any other start, it begins at the loaded snapshot.
+
+use std::collections::VecDeque;
+use std::path::PathBuf;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mesa_types::{Code, ExecutedBlock, Transaction, WalletId};
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
+
+use crate::error::{Result, StorageError};
+use crate::files::Metadata;
+use crate::workers::Shared;
+use crate::{ChainStore, DataDirectory, ReadLevel, ReceiptLocation, StateView};
+
+/// Beyond this count, the oldest removal is dropped, which raises the start height.
+const MAX_REMOVAL_COUNT: usize = 1 << 18;
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Removal {
+    wallet: WalletId,
+    guardian: WalletId,
+    /// The height and the entry index of the `set_guardians`.
+    location: (u64, u32),
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct SavedRecord {
+    start_height: u64,
+    /// It has every removal above `start_height` up to this height.
+    last_height: u64,
+    removals: VecDeque<Removal>,
+}
+
+impl Metadata for SavedRecord {
+    const MAGIC: &'static [u8; 8] = b"MESAGRDN";
+}
+
+#[derive(Default)]
+struct Record {
+    start_height: u64,
+    /// In chain order.
+    removals: VecDeque<Removal>,
+    /// The location of the last of `removals`, by wallet and guardian.
+    last_locations: FxHashMap<(WalletId, WalletId), (u64, u32)>,
+}
+
+impl Record {
+    /// Returns the record at `snapshot_height`. The replay adds the later removals again.
+    fn from_saved(saved: Option<SavedRecord>, snapshot_height: u64) -> Self {
+        let Some(saved) = saved.filter(|saved| saved.last_height >= snapshot_height) else {
+            return Self { start_height: snapshot_height, ..Self::default() };
+        };
+        let mut record = Self { start_height: saved.start_height.min(snapshot_height), ..Self::default() };
+        let removals = saved.removals.into_iter().take_while(|removal| removal.location.0 <= snapshot_height);
+        removals.for_each(|removal| record.add_removal(removal));
+        record
+    }
+
+    fn add_removal(&mut self, removal: Removal) {
+        if self.removals.len() == MAX_REMOVAL_COUNT
+            && let Some(Removal { wallet, guardian, location }) = self.removals.pop_front()
+        {
+            self.start_height = location.0;
+            if self.last_locations.get(&(wallet, guardian)) == Some(&location) {
+                self.last_locations.remove(&(wallet, guardian));
+            }
+        }
+        self.last_locations.insert((removal.wallet, removal.guardian), removal.location);
+        self.removals.push_back(removal);
+    }
+}
+
+pub(crate) struct GuardianRemovals {
+    path: PathBuf,
+    record: RwLock<Record>,
+}
+
+impl GuardianRemovals {
+    pub fn open(directory: &DataDirectory, snapshot_height: u64) -> Result<Self> {
+        let path = directory.get_history_path().join("guardian-removals");
+        let saved = match SavedRecord::read_file(&path) {
+            Err(error @ StorageError::Version { .. }) => return Err(error),
+            result => result.ok(),
+        };
+        Ok(Self { path, record: RwLock::new(Record::from_saved(saved, snapshot_height)) })
+    }
+
+    /// Adds the removals of the confirmed block's child. Call it before any view can see `executed`.
+    pub fn add_block(&self, shared: &Shared, executed: &ExecutedBlock) {
+        // The block's delta would lack a guardian that the block both adds and removes.
+        let mut latest_guardians = FxHashMap::default();
+        for (index, entry) in executed.block.iter_entries().enumerate() {
+            let Some((wallet, guardians)) = Transaction::peek_guardians(entry) else { continue };
+            if executed.receipts.get(index).is_none_or(|receipt| receipt.get_code() != Code::Applied) {
+                continue;
+            }
+            let previous_guardians =
+                latest_guardians.insert(wallet, guardians.clone()).unwrap_or_else(|| {
+                    let view = StateView::new(shared, ReadLevel::Confirmed);
+                    let policy = view.get_wallet(wallet).and_then(|record| view.get_policy(&record));
+                    policy.unwrap_or_default().get_guardians().to_vec()
+                });
+            let location = (executed.block.get_header().height, index as u32);
+            for guardian in previous_guardians.into_iter().filter(|guardian| !guardians.contains(guardian)) {
+                self.record.write().add_removal(Removal { wallet, guardian, location });
+            }
+        }
+    }
+
+    /// Saves the record for a start from the snapshot at `snapshot_height`, or from an older one. A failure only raises
+    /// the start height after a restart.
+    pub fn save_record(&self, snapshot_height: u64) {
+        let record = self.record.read();
+        let (start_height, removals) = (record.start_height, record.removals.clone());
+        drop(record);
+        let saved = SavedRecord { start_height, last_height: snapshot_height, removals };
+        if let Err(error) = saved.write_file(&self.path) {
+            tracing::warn!(%error, snapshot_height, "cannot save the removals of guardians");
+        }
+    }
+}
+
+impl ChainStore {
+    /// Returns the last recorded receipt with which `wallet` removed `guardian`. Call it after reading the wallet's policy.
+    pub fn find_guardian_removal(&self, wallet: WalletId, guardian: WalletId) -> Option<ReceiptLocation> {
+        let record = self.shared.guardian_removals.record.read();
+        let &(height, index) = record.last_locations.get(&(wallet, guardian))?;
+        Some(ReceiptLocation { height, index })
+    }
+
+    /// Returns a height above which every earlier call of [`Self::find_guardian_removal`] knew all removals.
+    pub fn get_removal_start_height(&self) -> u64 {
+        self.shared.guardian_removals.record.read().start_height
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_removal(wallet: u32, height: u64) -> Removal {
+        Removal { wallet: WalletId(wallet), guardian: WalletId(0), location: (height, 0) }
+    }
+
+    #[test]
+    fn saved_record_continues_only_if_it_reaches_the_snapshot() {
+        for (snapshot_height, start_height, removal_height) in
+            [(5, 5, None), (20, 10, Some(20)), (30, 10, Some(30)), (31, 31, None)]
+        {
+            let removals = [20, 30, 40].map(|height| build_removal(1, height)).into();
+            let saved = SavedRecord { start_height: 10, last_height: 30, removals };
+            let record = Record::from_saved(Some(saved), snapshot_height);
+            let location = record.last_locations.get(&(WalletId(1), WalletId(0)));
+            assert_eq!((record.start_height, location.map(|pair| pair.0)), (start_height, removal_height));
+        }
+    }
+
+    #[test]
+    fn full_record_drops_the_oldest_removal_and_raises_its_start_height() {
+        let mut record = Record::default();
+        record.add_removal(build_removal(1, 1));
+        (2..=MAX_REMOVAL_COUNT as u64 + 2).for_each(|height| record.add_removal(build_removal(2, height)));
+        assert_eq!((record.start_height, record.removals.len()), (2, MAX_REMOVAL_COUNT));
+        assert_eq!(Vec::from_iter(record.last_locations.into_keys()), [(WalletId(2), WalletId(0))]);
+    }
+}
