@@ -334,9 +334,20 @@ mod faults {
 
     #[test]
     fn scheduler_race_is_vetoed_and_without_the_gate_is_reported_as_finalized() {
-        let (report, is_success) = run_with_fault("--timeout-ms 120000 --fault scheduler-race");
+        let log_directory = tempfile::tempdir().unwrap();
+        let options = format!("--log-dir {}", log_directory.path().display());
+        let (report, is_success) =
+            run_with_fault(&format!("--timeout-ms 120000 --fault scheduler-race {options}"));
         assert_complete_and_checked(&report);
-        assert!(is_success && report["vetoes"] == 1, "{report}");
+        // Each validator vetoes only the first wrong block that it executes, which differs between forks.
+        let block_ids = std::collections::BTreeSet::from_iter((0..4).map(|index| {
+            let log =
+                std::fs::read_to_string(log_directory.path().join(format!("validator-{index}.log"))).unwrap();
+            let vetoes = Vec::from_iter(log.split(" vetoed block_id=").skip(1));
+            assert_eq!(vetoes.len(), 1, "{log}");
+            vetoes[0][..64].to_owned()
+        }));
+        assert!(is_success && report["vetoes"] == block_ids.len(), "{report}");
         let (report, is_success) =
             run_with_fault("--timeout-ms 120000 --fault remove-gate --fault scheduler-race");
         assert!(!is_success && report["violations"][0]["kind"] == "wrong_finalized_result", "{report}");
