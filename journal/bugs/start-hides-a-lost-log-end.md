@@ -11,6 +11,21 @@ Saving the old watermark would give an exact bound, but needs a new file, and wo
 
 **Cost.** With such a source, step 2 needs intact logs of over 1/3 of the stake, or `--accept-height`, even if the lost end was short.
 
-**Not covered.** If `watermark` is lost together with a log's end that reads as unwritten, the start finds no damage, and the disk is a [stale one](../../docs/consensus.md#restart).
-
 **Tests.** `a_log_still_counts_as_truncated_after_a_start` and `the_rows_that_a_start_has_cut_still_show_finalized_blocks`.
+
+## Without a watermark
+
+**Found by** a model tester of this fix.
+
+**Symptom.** If `watermark` was lost together with the log's end or all its segments, one start still erased the evidence, and a recovery dropped a finalized payment. In the first case the validator also kept an outdated signer state.
+
+**Cause.** Only the log's own files could show damage, although the history had rows of the lost blocks. This entry had wrongly called the case a stale disk.
+
+**Fix.** A row has its proposal's location only once that record is synced. So a valid row with a location, above the log's highest height, is damage: the signer state is lost, and the cut rows are saved. It also detects an older copy of `log/` beside a current history.
+The height alone would not do, because a backfill stores rows that were never logged, and a block can be finalized before its record is synced. The check yields to other new damage, which could otherwise no longer keep a provably latest signer state.
+
+**Cost.** A start reads the length of one `rows` file, and the rows above the log.
+
+**Not covered.** If no block of the lost end has a row, nothing shows the loss, and the disk is a [stale one](../../docs/consensus.md#restart). A power loss can leave an intact log without a readable watermark too.
+
+**Test.** `a_start_detects_a_log_that_ends_below_its_history`.

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use mesa_consensus::SafetyState;
 use mesa_recovery::RecoveryOptions;
-use mesa_storage::{BlockLog, HistoryReader, LogRecord, Snapshot, StoreConfig};
+use mesa_storage::{BlockLog, HistoryReader, LogRecord, Snapshot, StoreConfig, StoredSafetyState};
 use mesa_types::Hash;
 
 use crate::support::*;
@@ -196,6 +196,39 @@ fn the_rows_that_a_start_has_cut_still_show_finalized_blocks() {
     drop(network.open_store(&source));
     let expected = format!("shows that slot {} was certified", chain[19].get_header().slot);
     network.assert_loses(&[&source], &chain[..10], &expected);
+}
+
+#[test]
+fn a_start_detects_a_log_that_ends_below_its_history() {
+    for fault in ["no segment", "no end", "older copy"] {
+        let network = Network::new(4);
+        let chain = network.extend_chain(&[], 20);
+        let source = network.write_source(&chain[..10]);
+        drop(network.write_history(&source, &chain[..3]));
+        let paths = ["manifest", ".segment", "watermark"].map(|suffix| find_file(&source, suffix));
+        let contents = paths.each_ref().map(|path| std::fs::read(path).unwrap());
+        network.append_to_log(&source, &chain[10..]);
+        drop(network.write_history(&source, &chain));
+        paths.iter().zip(contents).for_each(|(path, bytes)| std::fs::write(path, bytes).unwrap());
+        let lost_paths = match fault {
+            "no segment" => &paths[1..],
+            "no end" => &paths[2..],
+            _ => &[],
+        };
+        lost_paths.iter().for_each(|path| std::fs::remove_file(path).unwrap());
+        drop(network.open_store(&source));
+
+        let older = network.write_source(&chain[..12]);
+        let options = network.build_minimal_options(&[&source, &older], &chain[..12]);
+        assert_refused(run_recovery(&options), "may lack the latest blocks: the log lacks the block");
+        let open_log = || BlockLog::open_for_signer(&network.open_directory(&source), 0).unwrap();
+        let (mut log, recovered) = open_log();
+        assert!(matches!(recovered.safety_state, StoredSafetyState::Lost { .. }), "{fault}");
+        // The recovered state survives, although the log still lacks the blocks.
+        log.append_records(&[LogRecord::SafetyState("recovered".into())]).unwrap();
+        drop((log, recovered));
+        assert_eq!(open_log().1.safety_state, StoredSafetyState::Intact("recovered".into()), "{fault}");
+    }
 }
 
 #[test]

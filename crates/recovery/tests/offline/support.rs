@@ -377,7 +377,7 @@ impl Network {
     }
 
     /// Permits `--unconfirmed-blocks` only if `chain` has entries above its last confirmation.
-    fn build_minimal_options(&self, sources: &[&PathBuf], chain: &[TestBlock]) -> RecoveryOptions {
+    pub fn build_minimal_options(&self, sources: &[&PathBuf], chain: &[TestBlock]) -> RecoveryOptions {
         let mut unconfirmed = chain.iter().rev().take_while(|block| block.confirmation.is_none());
         let needs_decision = unconfirmed.any(|block| block.proposal.block.get_entry_count() > 0);
         let unconfirmed_blocks = needs_decision.then_some(UnconfirmedBlocks::Keep);

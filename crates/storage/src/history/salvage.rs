@@ -96,6 +96,31 @@ pub(crate) fn salvage_history<E: From<StorageError>>(
     Ok(())
 }
 
+/// Returns the height of a row above `max_height` whose proposal the log once had. A row gets that location only after
+/// the proposal's fdatasync, and a backfilled one has none.
+pub(crate) fn find_logged_row_above(directory: &DataDirectory, max_height: u64) -> Result<Option<u64>> {
+    for (first_height, path) in list_volumes(directory.get_path())?.into_iter().rev() {
+        let first_index = max_height.saturating_add(1).saturating_sub(first_height);
+        let Some(mut rows) = skip_damage(DirectReader::open(&path.join(ROWS_FILE)))? else { continue };
+        for index in first_index..rows.get_length()? / ROW_BYTES as u64 {
+            let row = read_row(&mut rows, &path, first_height, index)?;
+            if let Some(row) = row.filter(|row| row.get_proposal().is_some()) {
+                return Ok(Some(row.height));
+            }
+        }
+        if first_index > 0 {
+            break;
+        }
+    }
+    Ok(None)
+}
+
+/// Returns `None` if the row is damaged.
+fn read_row(rows: &mut DirectReader, path: &Path, first_height: u64, index: u64) -> Result<Option<Row>> {
+    let bytes = rows.read_ahead(index * ROW_BYTES as u64, ROW_BYTES, READ_AHEAD_BYTES);
+    skip_damage(bytes.and_then(|bytes| Row::decode(first_height.saturating_add(index), bytes, path)))
+}
+
 /// Saves the rows that opening the history will cut because they are not durable. A replay normally stores them
 /// again, but a damaged log may lack their headers.
 pub(crate) fn preserve_cut_rows(directory: &DataDirectory) -> Result<()> {
@@ -132,9 +157,7 @@ fn read_rows<E: From<StorageError>>(
     let (mut recent_ids, mut last_result) = (BTreeMap::new(), None::<BlockResult>);
     let first_index = min_height.saturating_sub(first_height.saturating_add(MAX_DEPENDENCY_DISTANCE));
     for index in first_index..rows.get_length()? / ROW_BYTES as u64 {
-        let bytes = rows.read_ahead(index * ROW_BYTES as u64, ROW_BYTES, READ_AHEAD_BYTES);
-        let row = bytes.and_then(|bytes| Row::decode(first_height.saturating_add(index), bytes, path));
-        let Some(row) = skip_damage(row)? else { continue };
+        let Some(row) = read_row(&mut rows, path, first_height, index)? else { continue };
         let (header, result, confirmation) = if row.derivation.is_some() {
             let header = derive_header(&row, chain_id, &recent_ids);
             let parent =

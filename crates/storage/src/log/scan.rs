@@ -2,7 +2,8 @@
 //!
 //! An interrupted write leaves each sector of the last batch either complete or absent (zero, or beyond the end
 //! of the file). An invalid batch is therefore a torn tail only if it has an absent sector and nothing shows that
-//! its fdatasync returned: no later batch, no later segment and no watermark beyond it.
+//! its fdatasync returned: no later batch, no later segment, no watermark beyond it, and no row of the history
+//! whose proposal is above the remaining batches.
 //!
 //! Anything else is **damage**: the readable batches are kept, those after a damaged header only if the first one is
 //! intact, and the log continues in a new segment, whose header declares the earlier damage as known.
@@ -25,6 +26,7 @@ use crate::DataDirectory;
 use crate::direct_io::DirectReader;
 use crate::error::{Result, StorageError};
 use crate::files::Metadata;
+use crate::history::salvage::find_logged_row_above;
 
 /// The content of the segments that can hold records above a height.
 #[derive(Default)]
@@ -97,6 +99,14 @@ impl LogScan {
         if let Some(Watermark { sequence, length }) = watermark.filter(|_| watermark > end) {
             scan.defects
                 .push((sequence, format!("log segment {sequence} ends before synced offset {length}")));
+        }
+        // The watermark can be lost or outdated together with the log's end. Other damage already explains such a row.
+        if scan.find_new_damage().is_none()
+            && let Some(height) = find_logged_row_above(directory, scan.max_height)?
+        {
+            let reason =
+                format!("the log lacks the block at height {height}, which the history has taken from it");
+            scan.defects.push((scan.next_sequence, reason));
         }
         Ok(scan)
     }
