@@ -172,6 +172,32 @@ fn an_ended_chain_links_its_store_by_the_checkpoints_on_which_the_sources_agree(
     }
 }
 
+#[test]
+fn a_wrong_trusted_result_is_not_stored_as_a_checkpoint() {
+    let model = ChainModel::new(10, 3).with_idle_blocks(600);
+    let (objects, path) = (seal_blocks(&model, 90, 540), tempfile::tempdir().unwrap());
+    let directory = DataDirectory::open(path.path(), CHAIN_ID).unwrap();
+    let compute_hash = |height| model.get_block(height).result.compute_hash();
+    for hashed_height in [255, CHECKPOINT_INTERVAL] {
+        let history_store = HistoryStoreConfig {
+            is_chain_ended: true,
+            trusted_results: vec![
+                (CHECKPOINT_INTERVAL, compute_hash(hashed_height)),
+                (540, compute_hash(540)),
+            ],
+            ..HistoryStoreConfig::new(objects.clone())
+        };
+        let config = StoreConfig { history_store: Some(history_store), ..build_config() };
+        let log = BlockLog::open(&directory, 600).unwrap().0.get_reader();
+        let hooks = StoreHooks { verify_snapshot: Box::new(|_| Ok(())), handle_event: Box::new(drop) };
+        let stepped =
+            SteppedStore::open(&directory, log, model.build_snapshot(600), None, config, hooks).unwrap();
+        stepped.run_sealing().unwrap();
+        let result = stepped.store.read_block(5).ok().flatten().map(|stored| stored.result);
+        assert_eq!(result, (hashed_height == CHECKPOINT_INTERVAL).then(|| model.get_block(5).result));
+    }
+}
+
 /// Release 0.4.0 writes neither `source-checkpoints` nor `results`.
 #[test]
 fn an_ended_chain_without_checkpoints_derives_them_once_and_before_any_read() {

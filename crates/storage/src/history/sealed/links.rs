@@ -174,7 +174,10 @@ impl HistoryStore {
             // An ended chain's anchor may be a source's checkpoint, which no repair may trust.
             let checkpoints = self.source_checkpoints.as_ref().unwrap_or(&shared.history.checkpoints);
             let is_new = |(height, _): &(u64, Hash)| checkpoints.find_hash(*height).is_none();
-            checkpoints.store_hashes(hashes.iter().copied().filter(is_new));
+            // An anchor that links no block may be a wrong `trusted_results` entry, which the operator will correct.
+            if hashes.len() > 1 {
+                checkpoints.store_hashes(hashes.iter().copied().filter(is_new));
+            }
             // Damage below `height` does not concern this read.
             if let Some((_, hash)) = hashes.iter().find(|(linked, _)| *linked == height) {
                 return Ok(*hash);
