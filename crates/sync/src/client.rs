@@ -13,7 +13,9 @@ use crate::checkpoints::CheckpointSync;
 use crate::engine::Port;
 use crate::fetcher::Fetcher;
 use crate::members::Members;
-use crate::snapshot_download::{DownloadError, SnapshotDownload, check_local_tip, collect_offers};
+use crate::snapshot_download::{
+    DownloadError, MIN_BYTES_PER_SECOND, SnapshotDownload, check_local_tip, collect_offers,
+};
 use crate::{
     BackfillTarget, CheckpointTarget, SnapshotTarget, SyncEngine, TrustedResult, get_current_committee,
 };
@@ -143,6 +145,27 @@ impl<H: SyncHost> Client<'_, H> {
 
     /// Installs a snapshot if that is faster than replay, and returns its height. Replay continues meanwhile.
     async fn install_snapshot_if_faster(&mut self) -> anyhow::Result<Option<u64>> {
+        for (index, min_bytes_per_second) in MIN_BYTES_PER_SECOND.into_iter().enumerate() {
+            match self.try_current_offers(min_bytes_per_second).await {
+                // The chunks of an abandoned download can delay the offers beyond their timeout.
+                Ok(None) if index > 0 => break,
+                Ok(height) => return Ok(height),
+                Err(DownloadError::Slow(_)) => continue,
+                Err(DownloadError::Storage(error)) => {
+                    return Err(error.context("cannot store the downloaded snapshot"));
+                }
+                Err(DownloadError::Conflict(conflict)) => self.fetcher.port.report_conflict(conflict),
+                Err(DownloadError::Peer(_)) => break,
+                Err(error @ DownloadError::ReplayContinues) => tracing::info!("{error}"),
+            }
+            return Ok(None);
+        }
+        self.fetcher.raise_timeouts();
+        Ok(None)
+    }
+
+    /// Collects the peers' offers, and tries those that are faster than replay. Returns `None` if none is.
+    async fn try_current_offers(&mut self, min_bytes_per_second: f64) -> Result<Option<u64>, DownloadError> {
         let (port, host, chain) = (self.fetcher.port.clone(), self.host, self.host.get_chain());
         let (start_time, start_height) = (port.get_time(), chain.get_confirmed_height());
         let sample_replay = || ReplaySample {
@@ -177,15 +200,6 @@ impl<H: SyncHost> Client<'_, H> {
                 host.get_status().is_log_replayed && sample_replay().is_restart_faster(height)
             },
         };
-        match download.install_snapshot(offers).await {
-            Ok(height) => return Ok(Some(height)),
-            Err(DownloadError::Storage(error)) => {
-                return Err(error.context("cannot store the downloaded snapshot"));
-            }
-            Err(DownloadError::Conflict(conflict)) => port.report_conflict(conflict),
-            Err(DownloadError::Peer(_) | DownloadError::Slow(_)) => self.fetcher.raise_timeouts(),
-            Err(error @ DownloadError::ReplayContinues) => tracing::info!("{error}"),
-        }
-        Ok(None)
+        download.install_snapshot(offers, min_bytes_per_second).await.map(Some)
     }
 }

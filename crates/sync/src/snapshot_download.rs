@@ -22,7 +22,7 @@ pub(crate) const MAX_OFFERS_PER_PEER: usize = 2;
 const MAX_SOURCE_COUNT: usize = 8;
 /// Every offer is tried at the first minimum rate before any is tried at the second. A faulty peer must therefore
 /// serve about as fast as a correct one to be waited for.
-const MIN_BYTES_PER_SECOND: [f64; 2] = [32e6, 8e6];
+pub(crate) const MIN_BYTES_PER_SECOND: [f64; 2] = [32e6, 8e6];
 /// An offer may be this much longer than twice the median offer. The limit keeps a faulty peer from filling the disk.
 const LENGTH_MARGIN_BYTES: u64 = 64 << 20;
 
@@ -124,26 +124,30 @@ pub(crate) struct SnapshotDownload<'a> {
 }
 
 impl SnapshotDownload<'_> {
-    /// Tries `offers`, and returns the height of the one that it has published.
-    pub async fn install_snapshot(&mut self, offers: Offers) -> Result<u64, DownloadError> {
-        let mut attempts = plan_attempts(&offers, &mut *self.fetcher.port.get_random());
-        for min_bytes_per_second in MIN_BYTES_PER_SECOND {
-            for (offer, sources) in std::mem::take(&mut attempts) {
-                tracing::info!(offer.height, offer.length, ?sources, "downloading a snapshot");
-                let result =
-                    self.try_offer(offer, &sources, min_bytes_per_second).await.map_err(tolerate_full_disk);
-                self.target.discard_download();
-                self.fetcher.port.update_time().await;
-                let Err(error @ (DownloadError::Peer(_) | DownloadError::Slow(_))) = result else {
-                    return result.map(|()| offer.height);
-                };
-                tracing::warn!(offer.height, ?sources, "the snapshot download failed: {error}");
-                if matches!(error, DownloadError::Slow(_)) {
-                    attempts.push((offer, sources));
-                }
+    /// Tries `offers`, and returns the height of the one that it has published. If none succeeds and one was below
+    /// `min_bytes_per_second`, it fails with [`DownloadError::Slow`].
+    pub async fn install_snapshot(
+        &mut self,
+        offers: Offers,
+        min_bytes_per_second: f64,
+    ) -> Result<u64, DownloadError> {
+        let attempts = plan_attempts(&offers, &mut *self.fetcher.port.get_random());
+        let mut failure = DownloadError::Peer(anyhow!("every offer has failed"));
+        for (offer, sources) in attempts {
+            tracing::info!(offer.height, offer.length, ?sources, "downloading a snapshot");
+            let result =
+                self.try_offer(offer, &sources, min_bytes_per_second).await.map_err(tolerate_full_disk);
+            self.target.discard_download();
+            self.fetcher.port.update_time().await;
+            let Err(error @ (DownloadError::Peer(_) | DownloadError::Slow(_))) = result else {
+                return result.map(|()| offer.height);
+            };
+            tracing::warn!(offer.height, ?sources, "the snapshot download failed: {error}");
+            if matches!(error, DownloadError::Slow(_)) {
+                failure = error;
             }
         }
-        Err(anyhow!("every offer has failed").into())
+        Err(failure)
     }
 
     async fn try_offer(

@@ -7,27 +7,25 @@ use rand::{Rng, SeedableRng};
 
 use super::*;
 
-/// No peer of these tests offers a snapshot.
+/// It accepts any download and stores none.
 impl SnapshotTarget for PartialHistory {
     fn write_chunk(&self, _: u64, _: &[u8]) -> anyhow::Result<()> {
-        unreachable!()
+        Ok(())
     }
 
     fn verify_download(&self) -> Result<(), String> {
-        unreachable!()
+        Ok(())
     }
 
     fn prepare_publication(&self, _: u64) -> anyhow::Result<()> {
-        unreachable!()
+        Ok(())
     }
 
     fn publish_download(&self, _: SnapshotSidecar) -> Result<(), StorageError> {
-        unreachable!()
+        Ok(())
     }
 
-    fn discard_download(&self) {
-        unreachable!()
-    }
+    fn discard_download(&self) {}
 }
 
 impl SyncHost for PartialHistory {
@@ -113,4 +111,33 @@ fn a_stalled_node_halts_only_if_over_a_third_of_the_stake_has_another_block() {
         });
         assert_eq!(matches!(output, Some(Output::Halt(_))), expected, "{output:?}");
     }
+}
+
+#[test]
+fn a_download_at_the_lower_minimum_rate_uses_new_offers() {
+    const LENGTH: u64 = 200 * CHUNK_BYTES;
+    let (host, mut idle_time) = (PartialHistory::new(1, None), Duration::ZERO);
+    let mut peers = Peers::with_delays(TIMEOUT, |time, _, object| {
+        // Each peer replaces its snapshot every 10 s, and completes a transfer that has begun. The link has 10 MB/s.
+        let height = HEIGHT + time.as_secs() / 10;
+        let answer = match object {
+            Object::Offers => Answer::Object(encode(&vec![SnapshotOffer { height, length: LENGTH }])),
+            Object::Sidecar { height: requested } if *requested == height => {
+                Answer::Object(encode(&Chain::with_height(height).build_sidecar(height as usize)))
+            }
+            Object::Snapshot { .. } => {
+                idle_time = idle_time.max(time) + Duration::from_millis(100);
+                let bytes = vec![0; CHUNK_BYTES as usize];
+                return (idle_time, Answer::Chunk(Chunk { object_length: LENGTH, bytes }));
+            }
+            _ => Answer::Refusal,
+        };
+        (time + Duration::from_millis(1), answer)
+    });
+    let config = SyncConfig { sets: host.chain.build_sets(), ..build_config(&host.chain, 0) };
+    let mut engine = SyncEngine::new(config, &host);
+    engine.handle_input(Duration::ZERO, Input::Tick);
+    engine.handle_input(Duration::ZERO, Input::Lag);
+    let output = peers.run_engine(&mut engine, || false);
+    assert!(matches!(output, Some(Output::Finished(Ok(_)))), "{output:?}");
 }

@@ -145,7 +145,7 @@ fn download_onto_chain(
             protocol: &Protocol::new(&chain.genesis),
             is_still_needed: &|_| obstacle != Some(Obstacle::FasterReplay),
         };
-        download.install_snapshot(offers).await
+        download.install_snapshot(offers, MIN_BYTES_PER_SECOND[0]).await
     });
     drop(peers);
     let is_published = result.is_ok();
