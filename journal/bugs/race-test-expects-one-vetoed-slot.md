@@ -7,3 +7,8 @@
 **Wrong guess.** The guard had just been changed to veto earlier, so a second veto by one validator was suspected.
 
 **Fix.** The test reads each validator's log, and requires exactly one veto in each, which the report's count did not show. That count must equal the number of distinct blocks.
+
+**The same run** failed four more tests, at a load average of up to 490. In each, a client had hedged to its second node, or a queue had weighed a turn by its duration.
+
+- `freeze_that_skips_a_market_fails_unless_enough_validators_confirm_it` and `only_answering_node_cannot_hide_another_senders_settlement` assumed that the lying first node answers. The commands had given the right result through the other node. Now every listed node hides the record in such a read, and the assertions are unchanged.
+- `refusal_does_not_wait_for_a_frozen_second_validator` and `retried_batch_takes_a_turn_of_a_read_thread_per_slice` are unchanged, and their causes are from reading only. A submission that was hedged to a frozen node rightly waits for its expiry, and the read pool charges a turn's elapsed time.

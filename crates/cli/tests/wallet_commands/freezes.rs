@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 
-use crate::proxy::{Faults, Proxy};
+use crate::proxy::{Alteration, Faults, Proxy};
 use crate::shell::Shell;
 
 const FREEZE: &str = "asset freeze bob --asset CHF --key operator";
@@ -90,7 +90,18 @@ fn freeze_that_skips_a_market_fails_unless_enough_validators_confirm_it() {
     let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
     proxy.alter_values("getOrders", |seat| *seat = Value::Null);
     let command = format!("asset freeze bob --asset CHF --key carol --rpc {}", proxy.address);
-    for options in [String::new(), format!("--trust-node --rpc {}", shell.cluster.get_rpc_address(1))] {
+    // A slow first node makes the command read the seat here, so this one shows it only in a signed response.
+    let second_proxy = Proxy::start(&shell.cluster.get_rpc_address(1), None);
+    let hide_unsigned_seat: Alteration = |response| {
+        if response.get(mesa_api::Attestation::MEMBER_NAME).is_none() {
+            response["result"]["value"] = Value::Null;
+        }
+    };
+    second_proxy.set_faults(Faults {
+        response_alteration: Some(("getOrders", hide_unsigned_seat)),
+        ..Faults::default()
+    });
+    for options in [String::new(), format!("--trust-node --rpc {}", second_proxy.address)] {
         shell.assert_failure(
             &format!("{command} {options}"),
             "the account is frozen, but a deposit may not be",

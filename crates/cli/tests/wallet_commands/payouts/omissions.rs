@@ -293,8 +293,8 @@ fn report_no_quorum(response: &mut Value) {
 }
 
 /// Returns a node that reports no finalized slot.
-fn start_partitioned_node(shell: &Shell) -> Proxy {
-    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+fn start_partitioned_node(upstream: &str) -> Proxy {
+    let proxy = Proxy::start(upstream, None);
     proxy
         .set_faults(Faults { response_alteration: Some(("getSlot", report_no_quorum)), ..Faults::default() });
     proxy
@@ -303,7 +303,8 @@ fn start_partitioned_node(shell: &Shell) -> Proxy {
 #[test]
 fn partitioned_second_node_gets_few_retries() {
     let shell = Shell::start(1);
-    let ((_proxy, command), partitioned_node) = (prepare_payout(&shell), start_partitioned_node(&shell));
+    let ((_proxy, command), partitioned_node) =
+        (prepare_payout(&shell), start_partitioned_node(&shell.cluster.get_rpc_address(0)));
     shell.run_text(&format!("{command} --dry-run --rpc {}", partitioned_node.address));
     // Retries are at least 100 ms apart. Liveness probes request the confirmed slot.
     let requests = partitioned_node.list_parameters("getSlot");
@@ -317,7 +318,8 @@ fn lookups_of_pruned_holds_exclude_a_partitioned_node() {
     let record = shell.run_json(HOLD)["record"].take();
     let since = format_since(&send_later_transfer(&shell, &record));
     shell.run_text("hold capture --key carol --from alice --id 0");
-    let ((proxy, command), partitioned_node) = (prepare_payout(&shell), start_partitioned_node(&shell));
+    let ((proxy, command), partitioned_node) =
+        (prepare_payout(&shell), start_partitioned_node(&shell.cluster.get_rpc_address(0)));
     let response_alteration = Some(("getTransactionByNonce", report_pruned_history as fn(&mut Value)));
     proxy.set_faults(Faults { response_alteration, ..Faults::default() });
     let command = format!("{command} --skip-paid --first-nonce 1 {since} --rpc {}", partitioned_node.address);
@@ -348,7 +350,7 @@ fn prepare_payout_after_pruned_hold(shell: &Shell) -> (Proxy, String) {
 fn node_that_fails_the_probe_still_supplies_a_pruned_hold() {
     let shell = Shell::start(1);
     let (_proxy, command) = prepare_payout_after_pruned_hold(&shell);
-    let slow_node = start_partitioned_node(&shell);
+    let slow_node = start_partitioned_node(&shell.cluster.get_rpc_address(0));
     assert_eq!(shell.run_json(&format!("{command} --rpc {}", slow_node.address))["paid"], 1);
 }
 
@@ -516,7 +518,8 @@ fn another_listed_node_reveals_a_hold_that_precedes_the_search() {
 /// Checks that `command`, whose only node hides a payment that `description` names, never repeats it by default.
 fn assert_hidden_payment_is_not_repeated(shell: &Shell, proxy: &Proxy, command: &str, description: &str) {
     let (balance, alias) = (shell.read_balance("carol", "EUR"), Proxy::start(&proxy.address, None));
-    let partitioned_node = start_partitioned_node(shell);
+    // Any of the three may answer first, so each hides the payment.
+    let partitioned_node = start_partitioned_node(&proxy.address);
     for options in [String::new(), format!("--rpc {},{}", alias.address, partitioned_node.address)] {
         shell.assert_failure(
             &format!("{command} {options}"),
