@@ -34,3 +34,6 @@ This entry had expected that to need a new query. But the reply to a query for p
 If the abandoned set's members never ran, no fix exists: the validator has the same inputs as after a real change whose members are unreachable, and whose retired keys have leaked.
 
 Tests: `a_validator_that_catches_up_drops_an_abandoned_set_that_its_members_contradict` and `only_a_member_with_another_sets_confirmation_beyond_the_start_contradicts_a_set`.
+
+**Second reader**, a model, from the code. The argument holds: without a reply from over 1/3 of the new set, only retired keys contradict the proof. It does not extend to the open case, in which the members ran.
+The test's assertions are stricter than the expected failure's, since it requires both progress and the proof's deletion. Its scenario is narrower, because it copies the proof. Only the open case's test still fetches the proof from a peer.

@@ -17,3 +17,5 @@
 - **Rejected.** Resetting the doubling would let three stalls use up the windows. Ignoring S5 under C4 would make this build and 0.4.0 expect different leaders.
 - **What remains.** A live leader that gets no block confirmed, a dead one in an overlay, and any failure after a stall of several hours still cost the doubled timeout.
 - **Test.** `a_stall_that_precedes_a_change_is_not_repeated`. Its case of 150 s fails without the rule for silent leaders.
+- **Second reader**, a model. The reserve holds: its first window waits 2^16 times the base, 3.6 hours by default, and its 128 slots suffice for a finalization of about 33 blocks even with 1/3 faulty leaders. Exempt windows still advance the doubling, so a run of dead leaders raises the cost of the next live one that fails.
+  The replacement test is stricter: its first case is the old scenario, and finalization within 5 s implies no pause of 30 s. But the simulator's stall tests and this entry's passed without any reserve. `abandoned_windows_end_on_time_only_until_32_remain` now fails without it.

@@ -8,3 +8,4 @@
 - **What no fix covers.** If a volume was lost before the derivation and no node's `checkpoints` remain, nothing that the archive trusts covers the earlier blocks. The operator can name one in `trusted_results`.
 - **Cost.** One pass over the stored blocks' heads, during which a read far below it is slow or fails. Each start looks up one checkpoint per 4,096 blocks.
 - **Test.** `an_ended_chain_without_checkpoints_derives_them_once_and_before_any_read`.
+- **Second reader**, a model, from the code. The argument holds for a chain with one validator set, since a hash covers only earlier blocks. After a change it is too strong: the archive's stored set proofs have finalized results, which the store's writer cannot alter, and which could link the blocks up to the last change. They name no heights, so that needs a search, and is no small fix. A copy of `checkpoints` covers more.

@@ -112,3 +112,27 @@ fn an_acked_fork_that_schedules_no_set_prolongs_no_timeout() {
     network.run_timeouts(true);
     assert_eq!(network.get_window(), START_WINDOW);
 }
+
+#[test]
+fn abandoned_windows_end_on_time_only_until_32_remain() {
+    let mut network = StalledNetwork::start();
+    let proposal = network.harness.sign_block(&network.harness.build_template(4, None), 100);
+    assert!(has_ack(&network.receive_proposal(&proposal)));
+    while network.harness.now < STALL_DURATION && network.get_window() < START_WINDOW {
+        let (window, certificate) =
+            (network.get_window(), BlockCertificate::Genesis(network.harness.get_genesis_id()));
+        network.harness.now += Duration::from_millis(200);
+        let mut outputs = network.handle_input(Input::Tick);
+        // Half of the stake abandons each window at once (W6).
+        for signer in [1, 2] {
+            let timeout =
+                network.harness.sign_statement(signer, Timeout { window, high_slot: certificate.get_slot() });
+            let message = Message::Timeout(timeout, certificate.clone().into());
+            outputs.extend(network.handle_input(Input::Message { from: ValidatorId(signer), message }));
+        }
+        if list_broadcasts(&outputs).iter().any(|message| matches!(message, Message::Timeout(..))) {
+            network.receive_timeout_certificate(window);
+        }
+    }
+    assert_eq!(network.get_window(), START_WINDOW - 32);
+}
