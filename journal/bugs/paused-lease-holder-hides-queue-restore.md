@@ -19,6 +19,11 @@ Rejected:
 
 **Remaining limits.** Each needs a worker that continues against step 1, and one more fault: its clock stood still during the pause, a faulty node replays the nonce for its check, or it ends between a binding that followed the pause and that check.
 
+No check closes these while a worker has several transactions in flight, or signs past a busy payer. Take two histories. In one, the holder's own transaction or another payer's consumes the nonce N. In the other, the holder is paused, a second worker pays an id with N, and the store is restored.
+The holder's memory and its store are equal in both. Only its clock and a node's answer can differ, and the first two faults remove those. Its transaction with N + 1 executes in both, because the ledger does not tie a transaction to the one before it. In the third case, its successor finds a stored transaction that may have been sent, which any node can still execute.
+
+One design closes them: a single transaction at a time, stored only after every lower nonce is proven. It pays one batch per finality, and nothing beside a busy payer, so it was not built. Step 1 would still be needed, because a paused worker can also send a transaction that the restored store lacks, and [no check sees a pending one](restored-queue-store.md). This is an argument, and has no test.
+
 **Cost.** A lapse delays the next round by the proofs of the open rounds and of other payers' transactions since the checkpoint. An idle worker proves up to 256 transactions of other payers per 5 s (Python: 64) for its whole lease. A worker under load no longer proves its own open transactions every 5 s in the first 45 s of its lease. The speed was not measured.
 
 **Tests.** `test_old_lease_holder_does_not_hide_a_restore` and `test_paused_lease_holder_sends_nothing_after_a_restore`, with both languages' workers. B pays from a copy of the store, which leaves A's store as a restore would.

@@ -7,7 +7,7 @@
 **Cause.** [The check](restored-queue-store.md) ended at one node's nonce, and then proved only the nonces at which the queue was superseded. If another payer had that nonce, the wallet adopted the current one and passed the forgotten ones. If the first round had more transactions than the node hid, its last ones executed before any proof.
 
 **Fix.** Each lease has a barrier: its first executed transaction. No node can replay the proof of a transaction with a new salt, so every earlier transaction of the wallet has a lower nonce. The worker proves all of those before it sends anything else.
-The first attempt is one transaction with payments, which is sent only after each lower nonce is checked. If it is superseded, rounds of 1, 2, 4 and up to 64 `noop`s follow until one executes.
+The first attempt is one transaction with payments, which is sent only after each lower nonce is checked. If it is superseded, [growing rounds](busy-payer-starves-queue-barrier.md) of `noop`s follow until one executes.
 The checkpoint passes no nonce without a proof before the barrier. So a worker that finds more unchecked nonces than one chunk of proofs sends a `noop` as its barrier, even if it is idle.
 
 Rejected:

@@ -32,7 +32,7 @@ async def submit_payment(
 async def run_worker(action: str, store: str, key_path: str, address: str, *old_archives: str) -> None:
     options = ClientOptions(
         outcome_timeout=120,
-        retry_timeout=120,
+        retry_timeout=int(os.environ.get("MESA_TEST_RETRY_SECONDS", "120")),
         transaction_lifetime=int(os.environ.get("MESA_TEST_LIFETIME_SECONDS", "120")),
         trusts_node=True,
         old_archives=old_archives,

@@ -38,7 +38,8 @@ class Proxy:
     upstream: str
     address: str = ""
     alterations: dict[str, Alteration] = field(default_factory=dict)
-    alter_request: Alteration = lambda _: None
+    alter_request: Callable[[Any], object] = lambda _: None
+    """If it returns a coroutine, the request waits for that."""
     alter_message: Callable[[str, Any], object] = lambda *_: None
     """Receives the method and the whole response or notification."""
     connection_count: int = 0
@@ -57,7 +58,8 @@ class Proxy:
             while True:
                 request = json.loads(await client.recv())
                 methods[request["id"]] = request["method"]
-                self.alter_request(request)
+                if asyncio.iscoroutine(result := self.alter_request(request)):
+                    await result
                 await server.send(json.dumps(request))
 
         try:

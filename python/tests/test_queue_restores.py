@@ -1,6 +1,8 @@
 """A queue's store loses commits. Each scenario runs with the workers of both languages."""
 
+import contextlib
 import json
+import math
 import signal
 from base64 import b64decode
 from dataclasses import replace
@@ -261,6 +263,103 @@ async def test_restore_is_found_behind_a_pruned_node(
         async with replace(launcher, addresses=addresses).run_worker("open", location) as worker:
             assert STOP_MESSAGE in (await worker.submit_payment("INV-1")).code
     assert await read_paid_amount(client) == 1
+
+
+def alter_lookups(proxy: Proxy, name: str, count: float = math.inf) -> None:
+    """Replaces the first `count` answers to `getTransactionByNonce` with the error `name`, or with null."""
+    codes = {"overloaded": 2000, "catching_up": 2002, "not_found": 3000}
+
+    def alter_answer(method: str, message: Any) -> None:
+        nonlocal count
+        if method == "getTransactionByNonce" and (count := count - 1) >= 0:
+            if name == "null":
+                message["result"]["value"] = None
+            else:
+                replace_with_error(message, codes[name], name)
+
+    proxy.alter_message = alter_answer
+
+
+@needs_sqlite
+@pytest.mark.parametrize("name", ["overloaded", "catching_up"])
+async def test_restore_is_found_on_a_briefly_unavailable_node(
+    launcher: Launcher, client: Client, location: str, name: str
+) -> None:
+    """The other node denies the history."""
+    async with launcher.run_worker("create", location) as worker:
+        write_backup(location)
+        await worker.submit_payment("INV-1")
+    restore_backup(location)
+    async with run_proxy(launcher.addresses[0]) as faulty, run_proxy(launcher.addresses[0]) as correct:
+        record_lookups(faulty, 1, is_permanent=name == "overloaded")
+        alter_lookups(correct, name, 5)
+        addresses = [f"{faulty.address},{correct.address}"]
+        async with replace(launcher, addresses=addresses).run_worker("open", location) as worker:
+            assert STOP_MESSAGE in (await worker.submit_payment("INV-1")).code
+    assert await read_paid_amount(client) == 1
+
+
+@needs_sqlite
+async def test_lookups_are_repeated_while_some_succeed(
+    launcher: Launcher, alice: Wallet, location: str
+) -> None:
+    """The first lookup of the forgotten transaction fails, as after `retry_timeout` at a rate limit."""
+    is_denied = False
+
+    def deny_once(method: str, message: Any) -> None:
+        nonlocal is_denied
+        is_lookup = method == "getTransactionByNonce"
+        if is_lookup and not is_denied and has_nonce(message, launcher.cluster.chain_id, 0):
+            is_denied = True
+            replace_with_error(message, 2005, "history_unavailable")
+
+    async with launcher.run_worker("create", location) as worker:
+        write_backup(location)
+        await worker.submit_payment("INV-1")
+    await send_noop(alice)
+    restore_backup(location)
+    async with run_proxy(launcher.addresses[0]) as proxy:
+        proxy.alter_message = deny_once
+        async with replace(launcher, addresses=[proxy.address]).run_worker("open", location) as worker:
+            assert STOP_MESSAGE in (await worker.submit_payment("INV-1")).code
+
+
+@needs_sqlite
+async def test_faulty_nodes_do_not_block_the_check_at_a_pruned_nonce(
+    launcher: Launcher, alice: Wallet, location: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    await launcher.pay_once("create", location)
+    monkeypatch.setenv("MESA_TEST_RETRY_SECONDS", "5")
+    await send_noop(alice)
+    async with contextlib.AsyncExitStack() as stack:
+        proxies = [await stack.enter_async_context(run_proxy(launcher.addresses[0])) for _ in range(4)]
+        record_lookups(proxies[3], 2)
+        for proxy, name in zip(proxies, ["not_found", "null", "overloaded"], strict=False):
+            alter_lookups(proxy, name)
+        addresses = [",".join(proxy.address for proxy in proxies)]
+        async with replace(launcher, addresses=addresses).run_worker("open", location) as worker:
+            assert (await worker.submit_payment("INV-2")).code == "applied"
+
+
+@needs_sqlite
+async def test_barrier_executes_beside_a_busy_payer(launcher: Launcher, alice: Wallet, location: str) -> None:
+    """Until the barrier executes, another payer consumes 100 nonces before each round reaches the node."""
+    query, end_nonce = "SELECT 1 FROM mesa_transactions WHERE codes IS NOT NULL AND revision >= 0", 0
+
+    async def consume_nonces(request: Any) -> None:
+        nonlocal end_nonce
+        if encodings := (request.get("params") or {}).get("transactions"):
+            nonce = SignedTransaction.decode(launcher.cluster.chain_id, b64decode(encodings[0])).nonce
+            if nonce >= end_nonce and not execute_sql(location, query):
+                end_nonce = nonce + 100
+                await alice._refresh_nonce()
+                await alice.execute_instructions([instructions.noop()] * 100, "confirmed")
+
+    async with run_proxy(launcher.addresses[0]) as proxy:
+        proxy.alter_request = consume_nonces
+        await replace(launcher, addresses=[proxy.address]).pay_once("create", location)
+    assert end_nonce > 100
+    assert await read_paid_amount(alice.client) == 1
 
 
 @needs_sqlite

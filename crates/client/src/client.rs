@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::stream::FuturesUnordered;
-use futures_util::{Stream, StreamExt};
+use futures_util::{Stream, StreamExt, TryFutureExt};
 use mesa_api::limits::{MIN_READ_TIMEOUT, compute_read_timeout};
 use mesa_api::methods::{GetSlot, GetStatus};
 use mesa_api::{
@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use crate::access::Keyring;
 use crate::chain_selection::{Answers, SelectedChain};
 use crate::checks::{check_response, require};
-use crate::failover::{Endpoints, RETRY_DELAY, compute_deadline};
+use crate::failover::{Endpoints, RETRY_DELAY, compute_deadline, select_error};
 use crate::item_limit::ItemLimit;
 use crate::predecessor::OldArchives;
 use crate::response_signers::ResponseSigners;
@@ -396,6 +396,40 @@ impl Client {
                 }
                 result => return result,
             }
+        }
+    }
+
+    /// Like [`Self::retry_verified_call`], but returns `None` if a node lacks the history and no other supplies it. No error
+    /// has a proof, so none outranks another: a node that answers with any other error is retried for `retry_timeout`.
+    pub(crate) async fn retry_history_call<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        attempt: impl Fn(Connection) -> F,
+    ) -> Result<Option<T>, ClientError> {
+        let (endpoints, deadline) = (&self.0.endpoints, compute_deadline(self.0.options.retry_timeout));
+        let lacks_history = |error: &ClientError| error.get_code() == Some(ErrorCode::HistoryUnavailable);
+        loop {
+            let errors = Mutex::new(Vec::new());
+            // The race continues after a retryable error, so it asks each node even after a denial.
+            let record_error = |error| {
+                errors.lock().push(error);
+                ClientError::InvalidResponse(String::new())
+            };
+            let call_node = |index| self.call_endpoint(index, &attempt).map_err(record_error);
+            if let Ok((_, value)) = endpoints.race_attempts(endpoints.get_active_index(), call_node).await {
+                return Ok(Some(value));
+            }
+            let (errors, has_timed_out) = (errors.into_inner(), Instant::now() >= deadline);
+            if errors.iter().any(lacks_history) {
+                let is_final = |error| lacks_history(error) || matches!(error, ClientError::Transport { .. });
+                if has_timed_out || errors.iter().all(is_final) {
+                    return Ok(None);
+                }
+            } else if has_timed_out
+                || errors.iter().all(|error| !error.is_retryable() || error.is_permanent())
+            {
+                return Err(select_error(errors));
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
         }
     }
 

@@ -8,8 +8,8 @@ use mesa_api::methods::{
     GetAccountListProof, GetAccountProof, GetRawBlocks, GetReceiptProof, GetTransactionByNonce, GetWallet,
 };
 use mesa_api::{
-    AccountInfo, AccountProofInfo, Commitment, Context, ErrorCode, ReadOptions, Receipt, ReceiptProofInfo,
-    Response, StateProofInfo, TransactionRecord, WalletInfo,
+    AccountInfo, AccountProofInfo, Commitment, Context, ReadOptions, Receipt, ReceiptProofInfo, Response,
+    StateProofInfo, TransactionRecord, WalletInfo,
 };
 use mesa_types::merkle::compute_root;
 use mesa_types::sequence::FIRST_TRADE_NONCE;
@@ -480,7 +480,7 @@ impl Client {
     }
 
     /// Returns the transaction that is proven to have consumed `nonce` of `wallet`, on this chain or an earlier one, or
-    /// `None` if no node that answers has that history.
+    /// `None` if a node lacks that history, and no node that answers supplies it within `retry_timeout`.
     pub async fn get_verified_nonce_transaction(
         &self,
         wallet: WalletId,
@@ -492,13 +492,7 @@ impl Client {
             let transaction = client.decode_nonce_record(wallet, nonce, record)?;
             client.read_proven_receipt(&connection, transaction.id, *options).await.map(|_| transaction)
         };
-        let is_pruned = |error: &ClientError| error.get_code() == Some(ErrorCode::HistoryUnavailable);
-        match client.retry_race_until(attempt, is_pruned).await {
-            Ok((_, transaction)) => Ok(Some(transaction)),
-            Err(error) if is_pruned(&error) => Ok(None),
-            Err(error) if error.is_denial() => client.retry_verified_call(attempt).await.map(Some),
-            Err(error) => Err(error),
-        }
+        client.retry_history_call(attempt).await
     }
 
     /// Returns the proven receipt of the transaction in `record`, which must have `nonce` of `wallet`.

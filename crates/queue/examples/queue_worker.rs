@@ -18,15 +18,15 @@ async fn run_worker(arguments: &[String]) -> anyhow::Result<()> {
     };
     let key_file = KeyFile::read(key_path.as_ref())?;
     let timeout = Duration::from_secs(120);
-    let lifetime = std::env::var("MESA_TEST_LIFETIME_SECONDS")
-        .map_or(Ok(timeout), |text| text.parse().map(Duration::from_secs))?;
+    let read_duration =
+        |name| std::env::var(name).map_or(Ok(timeout), |text| text.parse().map(Duration::from_secs));
     let parties = std::env::var("MESA_TEST_PARTIES").unwrap_or("[null, 4, 7]".into());
     let (chain_id, from, to): (Option<ChainId>, AccountId, AccountId) = serde_json::from_str(&parties)?;
     let options = ClientOptions {
         chain_id,
         outcome_timeout: timeout,
-        retry_timeout: timeout,
-        transaction_lifetime: lifetime,
+        retry_timeout: read_duration("MESA_TEST_RETRY_SECONDS")?,
+        transaction_lifetime: read_duration("MESA_TEST_LIFETIME_SECONDS")?,
         trusts_node: chain_id.is_none(),
         ..ClientOptions::default()
     };

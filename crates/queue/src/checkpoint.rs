@@ -10,14 +10,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use mesa_client::api::Commitment;
-use mesa_client::{Resolution, Wallet};
+use mesa_client::api::limits::MAX_BATCH_TRANSACTIONS;
+use mesa_client::api::{Commitment, ReadOptions};
+use mesa_client::{Resolution, SignedTransaction, Wallet};
 use mesa_types::{Instruction, TransactionId, is_trade_nonce};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::progress::Progress;
-use crate::round::{Group, MAX_NOOP_EXPONENT, Resolutions, decode_transaction, sign_groups, submit_bindings};
+use crate::round::{Group, Resolutions, decode_transaction, sign_groups, submit_bindings};
 use crate::store::Ending;
 use crate::{QueueError, Worker};
 
@@ -31,14 +32,32 @@ async fn check_ids(worker: &Worker, executed_ids: &[TransactionId]) -> Result<()
     Err(QueueError::StoreIncomplete { transaction_id })
 }
 
+/// Returns the transaction that consumed each of `nonces`, or `None` for a pruned one. A node with a rate limit may supply
+/// only some within `retry_timeout`, so the others are looked up again until a pass finds none.
+async fn prove_transactions(
+    wallet: &Wallet,
+    nonces: &[u64],
+) -> Result<Vec<Option<SignedTransaction>>, QueueError> {
+    let mut transactions = vec![None; nonces.len()];
+    loop {
+        let missing = nonces.iter().zip(&mut transactions).filter(|(_, transaction)| transaction.is_none());
+        let lookups = Vec::from_iter(missing.map(|(nonce, transaction)| async move {
+            *transaction =
+                wallet.get_client().get_verified_nonce_transaction(wallet.get_id(), *nonce).await?;
+            Ok::<_, QueueError>(transaction.is_some())
+        }));
+        if !try_join_all(lookups).await?.contains(&true) {
+            return Ok(transactions);
+        }
+    }
+}
+
 /// Stops the queue if one of `nonces` was consumed by a transaction with `marker` that the store lacks. It skips pruned
 /// transactions, which are no evidence of a restore. Returns the number of pruned ones at the start of `nonces`.
 async fn check_nonces(worker: &Worker, marker: u32, nonces: &[u64]) -> Result<u64, QueueError> {
     let mut is_pruned = Vec::new();
-    let (client, wallet) = (worker.wallet.get_client(), worker.wallet.get_id());
     for nonces in nonces.chunks(CONCURRENT_PROOFS) {
-        let proofs = nonces.iter().map(|nonce| client.get_verified_nonce_transaction(wallet, *nonce));
-        let transactions = try_join_all(proofs).await?;
+        let transactions = prove_transactions(&worker.wallet, nonces).await?;
         if let Some(index) = transactions.iter().position(Option::is_none) {
             tracing::warn!(
                 nonce = nonces[index],
@@ -170,12 +189,16 @@ impl<'a> StoreCheck<'a> {
             self.progress.lock().start_step();
             let groups = match first_group.take() {
                 Some(group) => vec![group.clone()],
-                None => vec![(Instruction::Noop, Vec::new()); noop_count],
+                None => {
+                    // The `noop`s must outnumber the nonces that others consume between this read and their arrival.
+                    self.wallet.refresh_nonce(ReadOptions::CONFIRMED).await?;
+                    vec![(Instruction::Noop, Vec::new()); noop_count]
+                }
             };
             let bindings = sign_groups(&self.wallet, groups).await?;
             let nonce = decode_transaction(&self.wallet, &bindings[0])?.envelope.nonce;
             if !has_payments {
-                noop_count = (2 * noop_count).min(1 << MAX_NOOP_EXPONENT);
+                noop_count = (4 * noop_count).min(MAX_BATCH_TRANSACTIONS);
             } else if !is_trade_nonce(nonce) {
                 // The transaction can then execute only directly after the checked nonces.
                 self.advance_checkpoint(nonce, None, || self.report_progress()).await?;

@@ -13,9 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::checkpoint::StoreCheck;
 use crate::progress::Progress;
-use crate::round::{
-    MAX_NOOP_EXPONENT, Resolutions, group_payments, resolve_bindings, sign_groups, submit_bindings,
-};
+use crate::round::{Resolutions, group_payments, resolve_bindings, sign_groups, submit_bindings};
 use crate::store::Ending;
 use crate::{POLL_INTERVAL, QueueError, RETRY_DELAY, Worker, generate_lease_token};
 
@@ -27,6 +25,8 @@ const MAX_OPEN_TRANSACTIONS: usize = 4_096;
 /// A round is open until it is finalized. With fewer than that time divided by [`ROUND_INTERVAL`], payments wait for one.
 const MAX_OPEN_ROUNDS: usize = 256;
 const MAX_OPEN_PAYMENTS: usize = 65_536;
+/// A round's payments follow fewer than 2 to this power `noop`s.
+const MAX_NOOP_EXPONENT: u32 = 6;
 /// The interval of a dispatcher that has had no payment for 64 times as long, and of a worker without the lease.
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 

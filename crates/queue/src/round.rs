@@ -12,8 +12,6 @@ use crate::QueueError;
 use crate::store::{Binding, Ending, Execution};
 
 const CONCURRENT_PROOFS: usize = 16;
-/// A round has at most 2 to this power `noop`s.
-pub(crate) const MAX_NOOP_EXPONENT: u32 = 6;
 
 /// An instruction with the ids of its payments.
 pub(crate) type Group = (Instruction, Vec<String>);

@@ -709,7 +709,7 @@ class Client:
     async def _prove_nonce(
         self, wallet: int, nonce: int, options: ReadOptions, *, retries_history: bool = True
     ) -> tuple[SignedTransaction, Response[models.Receipt]]:
-        """Without `retries_history`, it raises `history_unavailable` once it has asked each node."""
+        """Without `retries_history`, it does not wait for a node that reports `history_unavailable`."""
 
         async def read_receipt(
             connection: Connection, params: Mapping[str, Any]
@@ -723,11 +723,7 @@ class Client:
 
         params = _add_options({"wallet": wallet, "nonce": nonce}, options)
         if not retries_history:
-            try:
-                return (await self.endpoints.retry_attempt(self._build_attempt(params, read_receipt), 0))[1]
-            except MesaError as error:
-                if isinstance(error, RpcError) and error.name == "history_unavailable":
-                    raise
+            return await self.endpoints.retry_history_attempt(self._build_attempt(params, read_receipt))
         return await self._retry_verified_read(params, read_receipt)
 
     async def estimate_slot_after(self, seconds: float) -> int:

@@ -13,6 +13,7 @@ from typing import Self
 
 from .access import KEY_LIMIT_MESSAGE, add_key
 from .client import Client, ReadOptions
+from .concurrency import map_concurrently
 from .drafts import Draft
 from .earlier_transactions import resolve_earlier_transactions
 from .errors import KeyChangeIncompleteError, MesaError, OutcomeUnknownError, RpcError
@@ -485,11 +486,10 @@ class Wallet:
         self, nonces: Sequence[int], slot: int, commitment: Commitment
     ) -> list[Receipt]:
         """The nonces are consumed at `slot`, which may not have reached `commitment` yet."""
-        prove_nonce = self.client.get_verified_nonce_receipt
-        return [
-            (await prove_nonce(self.id, nonce, commitment=commitment, min_context_slot=slot)).value
-            for nonce in nonces
-        ]
+        prove_nonce = functools.partial(
+            self.client.get_verified_nonce_receipt, self.id, commitment=commitment, min_context_slot=slot
+        )
+        return [response.value for response in await map_concurrently(prove_nonce, nonces)]
 
     async def _read_nonce(self, options: ReadOptions) -> Response[int]:
         """A trade sequence that no node shows has its first nonce, so no node can overstate it."""

@@ -12,17 +12,18 @@ import math
 import time
 from collections.abc import Callable, Iterable
 
+from ..concurrency import CONCURRENT_PROOFS, map_concurrently
 from ..errors import MesaError, RpcError
 from ..instructions import noop
+from ..item_limit import MAX_BATCH_TRANSACTIONS
 from ..models import is_trade_nonce
 from ..transactions import SignedTransaction, has_marker
 from ..wallet import Wallet
 from .errors import StoreIncompleteError
 from .progress import Progress
-from .round import MAX_NOOP_EXPONENT, Group, decode_transaction, sign_groups, submit_bindings
+from .round import Group, decode_transaction, sign_groups, submit_bindings
 from .store import Execution, Resolutions, Store
 
-_CONCURRENT_PROOFS = 64
 _CHECKPOINT_SECONDS = 5
 
 _logger = logging.getLogger(__package__)
@@ -51,6 +52,17 @@ async def _prove_transaction(wallet: Wallet, nonce: int) -> SignedTransaction | 
     return None
 
 
+async def _prove_transactions(wallet: Wallet, nonces: list[int]) -> list[SignedTransaction | None]:
+    """A node with a rate limit may supply only some in time, so it repeats until a pass finds none."""
+    transactions: dict[int, SignedTransaction | None] = dict.fromkeys(nonces)
+    while True:
+        missing = [nonce for nonce, transaction in transactions.items() if transaction is None]
+        found = await map_concurrently(lambda nonce: _prove_transaction(wallet, nonce), missing)
+        if not any(found):
+            return [transactions[nonce] for nonce in nonces]
+        transactions.update(zip(missing, found, strict=True))
+
+
 async def _check_nonces(wallet: Wallet, store: Store, nonces: Iterable[int]) -> int:
     """Stops the queue if one of `nonces` was consumed by a transaction of the store that the store lacks.
 
@@ -60,9 +72,9 @@ async def _check_nonces(wallet: Wallet, store: Store, nonces: Iterable[int]) -> 
     nonces, marker = list(nonces), wallet._marker
     assert marker is not None
     is_pruned: list[bool] = []
-    for start in range(0, len(nonces), _CONCURRENT_PROOFS):
-        chunk = nonces[start : start + _CONCURRENT_PROOFS]
-        transactions = await asyncio.gather(*(_prove_transaction(wallet, nonce) for nonce in chunk))
+    for start in range(0, len(nonces), CONCURRENT_PROOFS):
+        chunk = nonces[start : start + CONCURRENT_PROOFS]
+        transactions = await _prove_transactions(wallet, chunk)
         if None in transactions:
             nonce = chunk[transactions.index(None)]
             _logger.warning("the payment queue's restore check skips pruned transactions: nonce %d", nonce)
@@ -79,10 +91,10 @@ async def _skip_pruned_nonces(
     Nodes prune oldest first, so samples suffice. A frozen node delays each set of lookups by a timeout.
     """
     stride = end - start
-    while stride > _CONCURRENT_PROOFS:
+    while stride > CONCURRENT_PROOFS:
         report_progress()
-        stride = math.ceil(stride / _CONCURRENT_PROOFS)
-        samples = range(start + stride - 1, end, stride)[:_CONCURRENT_PROOFS]
+        stride = math.ceil(stride / CONCURRENT_PROOFS)
+        samples = range(start + stride - 1, end, stride)[:CONCURRENT_PROOFS]
         start += stride * await _check_nonces(wallet, store, samples)
     return start
 
@@ -123,7 +135,7 @@ class StoreCheck:
         wallet, store = self._wallet, self._store
         start = await store.read_checkpoint()
         while start < chain_nonce:
-            end = min(start + _CONCURRENT_PROOFS, chain_nonce)
+            end = min(start + CONCURRENT_PROOFS, chain_nonce)
             if await _check_nonces(wallet, store, range(start, end)) == end - start:
                 end = await _skip_pruned_nonces(wallet, store, end, chain_nonce, report_progress)
             await store.raise_checkpoint(end)
@@ -160,11 +172,14 @@ class StoreCheck:
         while True:
             start_time = time.monotonic()
             self._progress.start_step()
+            if not first_group:
+                # The `noop`s must outnumber the nonces that others consume from this read to their arrival.
+                await wallet._refresh_nonce()
             bindings = await sign_groups(
                 wallet, [first_group] if first_group else [(noop(), [])] * noop_count
             )
             if not first_group:
-                noop_count = min(2 * noop_count, 1 << MAX_NOOP_EXPONENT)
+                noop_count = min(4 * noop_count, MAX_BATCH_TRANSACTIONS)
             elif not is_trade_nonce(nonce := decode_transaction(wallet.client, bindings[0]).nonce):
                 # The transaction can then execute only directly after the checked nonces.
                 await self._advance_checkpoint(nonce, self._report_progress)

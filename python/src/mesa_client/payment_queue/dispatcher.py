@@ -11,7 +11,7 @@ from .checkpoint import StoreCheck
 from .errors import StoreError
 from .intake import Intake, wait_for_event
 from .progress import Progress
-from .round import MAX_NOOP_EXPONENT, Group, group_payments, resolve_bindings, sign_groups, submit_bindings
+from .round import Group, group_payments, resolve_bindings, sign_groups, submit_bindings
 from .store import POLL_SECONDS, RETRY_DELAY_SECONDS, Binding, Execution, Store
 
 BATCH_RULES_VERSION = 5
@@ -22,6 +22,8 @@ _MAX_OPEN_ROUNDS = 128
 """Times `_ROUND_SECONDS`, it must exceed the time to finality, or payments wait for a round to end."""
 _MAX_OPEN_PAYMENTS = 16_384
 _MAX_OPEN_TRANSACTIONS = 2048
+_MAX_NOOP_EXPONENT = 6
+"""A round's payments follow fewer than 2 to this power `noop`s."""
 _ROUND_SECONDS = 0.008
 """The shortest time between two rounds."""
 _IDLE_POLL_SECONDS = 0.02
@@ -100,7 +102,7 @@ class Dispatcher:
         if not self._has_unbound_payment:
             return 0
         self._has_unbound_payment, self._retry_count = False, self._retry_count + 1
-        return (1 << min(self._retry_count - 1, MAX_NOOP_EXPONENT)) - 1
+        return (1 << min(self._retry_count - 1, _MAX_NOOP_EXPONENT)) - 1
 
     async def _dispatch_payments(self, tasks: asyncio.TaskGroup) -> None:
         """Resolves what earlier dispatchers have left, and then starts rounds."""

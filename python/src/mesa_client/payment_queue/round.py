@@ -5,6 +5,7 @@ import struct
 from typing import Unpack
 
 from ..client import Client, ReadOptions
+from ..concurrency import map_concurrently
 from ..errors import RpcError
 from ..instructions import Instruction, Payment, count_payments, split_payments
 from ..models import Executed, Receipt, Refused
@@ -16,8 +17,6 @@ from .terms import PaymentRow
 
 _TRANSFER = struct.Struct("<xIIQx")
 """The tag, the two accounts, the amount and the length of the reference."""
-MAX_NOOP_EXPONENT = 6
-"""A round has at most 2 to this power `noop`s."""
 
 Group = tuple[Instruction, list[str]]
 """An instruction with the ids of its payments."""
@@ -87,13 +86,11 @@ async def resolve_bindings(wallet: Wallet, bindings: list[Binding]) -> Resolutio
     resolutions = await wallet.resolve_transactions(
         [decode_transaction(wallet.client, item) for item in bindings]
     )
-    results = [
-        (binding, await _prove_end(wallet.client, binding, resolution.receipt))
-        for binding, resolution in zip(bindings, resolutions, strict=True)
-    ]
+    pairs = list(zip(bindings, resolutions, strict=True))
+    ends = await map_concurrently(lambda pair: _prove_end(wallet.client, pair[0], pair[1].receipt), pairs)
     # Another payer may have consumed more nonces during the proofs.
     await wallet._refresh_nonce()
-    return results
+    return list(zip(bindings, ends, strict=True))
 
 
 async def submit_bindings(wallet: Wallet, bindings: list[Binding]) -> Resolutions:
