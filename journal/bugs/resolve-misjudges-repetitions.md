@@ -9,3 +9,6 @@
 | `resolve` said `applied` for an order whose nonce an order with another `--id` had taken, and for a hold's extension whose nonce a shorter one had taken | One comparison served two purposes. Ignoring a field is safe for refusing a command, but not for reporting it as applied | Two chosen order ids must be equal, and a pure extension must not end earlier | `an_order_or_an_extension_with_other_terms_is_no_repetition` |
 
 A new hold, or an extension with `--add`, still counts as repeated whatever its expiry. A repetition through a lagging node can have a slightly lower expiry slot, and `superseded` would then reserve the funds twice.
+
+A model tester found that the manual promised `applied` after any repetition of a refused payment. A repetition that reports a proven outcome, or takes a later nonce, removes the first journal, so `resolve` fails without a status. Only the manual and that error were corrected.
+A payout's equal row that takes a refused transfer's nonce is no repetition of that command, so `resolve` reports the transfer as superseded. The manual requires resolving it before paying in another way.
