@@ -11,3 +11,5 @@
 **Cost.** A token that is invalid for another reason fails after four attempts, and in TypeScript as a `GatewayError` after `retryTimeoutMs`.
 
 **Tests.** `token_that_expires_in_flight_is_renewed` in Rust and Python, and `a token that expires in flight is renewed`.
+
+**Still open**, found by a model tester of this fix. Three or four consecutive pauses that each outlast a token use up the attempts in Rust and Python, and the call fails with `unauthorized`. Nothing is sent or lost. No fix was tried: the last refusal could become retryable, as in TypeScript, if a client without a key still fails at once. The test is `known_issue_read_fails_if_three_consecutive_tokens_expire_in_flight`.

@@ -317,8 +317,8 @@ async fn lagging_node_does_not_forbid_a_key_that_it_has_not_seen() {
     assert_eq!(get_error_name(&response), "", "{response}");
 }
 
-/// Starts a proxy that answers `method` with `unauthorized` between each socket's first two challenges.
-async fn start_expiring_proxy(fixture: &Fixture, method: &'static str) -> String {
+/// Starts a proxy that answers `method` with `unauthorized` after each of a socket's first `expiry_count` challenges.
+async fn start_expiring_proxy(fixture: &Fixture, method: &'static str, expiry_count: u32) -> String {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (address, url) =
         (listener.local_addr().unwrap().to_string(), format!("ws://{}", fixture.server.address));
@@ -330,7 +330,7 @@ async fn start_expiring_proxy(fixture: &Fixture, method: &'static str) -> String
         {
             let request: serde_json::Value = serde_json::from_str(message.to_text().unwrap()).unwrap();
             challenge_count += u32::from(request["method"] == "getChallenge");
-            let response = if challenge_count == 1 && request["method"] == method {
+            let response = if (1..=expiry_count).contains(&challenge_count) && request["method"] == method {
                 let error = mesa_api::RpcError::new(mesa_api::ErrorCode::Unauthorized, "the token expired");
                 json!({"jsonrpc": "2.0", "id": request["id"], "error": error})
             } else {
@@ -352,8 +352,17 @@ async fn start_expiring_proxy(fixture: &Fixture, method: &'static str) -> String
 async fn token_that_expires_in_flight_is_renewed() {
     let fixture = start_fixture(build_private_config()).await;
     for method in ["authenticate", "getWallet"] {
-        let client = connect_trusting_client(&start_expiring_proxy(&fixture, method).await).await;
+        let client = connect_trusting_client(&start_expiring_proxy(&fixture, method, 1).await).await;
         client.add_access_key(&derive_key(OWNER), None).unwrap();
         assert_eq!(read_wallet_balance(&client, OWNER).await, INITIAL_BALANCE);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the token expired")]
+async fn known_issue_read_fails_if_three_consecutive_tokens_expire_in_flight() {
+    let fixture = start_fixture(build_private_config()).await;
+    let client = connect_trusting_client(&start_expiring_proxy(&fixture, "getWallet", 3).await).await;
+    client.add_access_key(&derive_key(OWNER), None).unwrap();
+    assert_eq!(read_wallet_balance(&client, OWNER).await, INITIAL_BALANCE);
 }
