@@ -6,7 +6,7 @@
 
 **Wrong guess.** The guard had just been changed to veto earlier, so a second veto by one validator was suspected.
 
-**Fix.** The test reads each validator's log, and requires exactly one veto in each, which the report's count did not show. That count must equal the number of distinct blocks.
+**Fix.** The test reads each validator's log, and requires exactly one veto in each, which the report's count did not show. That count must equal the number of distinct slots. A model's second reading found that this would accept a veto of a later block of the same chain, so at most one of those slots may have a finalized transaction, as it proposed.
 
 **The same run** failed four more tests, at a load average of up to 490. In each, a client had hedged to its second node, or a queue had weighed a turn by its duration.
 

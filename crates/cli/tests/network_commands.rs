@@ -334,20 +334,26 @@ mod faults {
 
     #[test]
     fn scheduler_race_is_vetoed_and_without_the_gate_is_reported_as_finalized() {
-        let log_directory = tempfile::tempdir().unwrap();
-        let options = format!("--log-dir {}", log_directory.path().display());
+        let directory = tempfile::tempdir().unwrap();
+        let read_file = |name: &str| std::fs::read_to_string(directory.path().join(name)).unwrap();
+        let options = format!("--log-dir {0} --history {0}/history.jsonl", directory.path().display());
         let (report, is_success) =
             run_with_fault(&format!("--timeout-ms 120000 --fault scheduler-race {options}"));
         assert_complete_and_checked(&report);
         // Each validator vetoes only the first wrong block that it executes, which differs between forks.
-        let block_ids = std::collections::BTreeSet::from_iter((0..4).map(|index| {
-            let log =
-                std::fs::read_to_string(log_directory.path().join(format!("validator-{index}.log"))).unwrap();
-            let vetoes = Vec::from_iter(log.split(" vetoed block_id=").skip(1));
-            assert_eq!(vetoes.len(), 1, "{log}");
-            vetoes[0][..64].to_owned()
+        let slots = std::collections::BTreeSet::from_iter((0..4).map(|index| {
+            let log = read_file(&format!("validator-{index}.log"));
+            assert_eq!(log.matches(" vetoed block_id=").count(), 1, "{log}");
+            let line = log.lines().find(|line| line.contains("the tie-break settled a veto")).expect(&log);
+            line.rsplit_once("slot=").unwrap().1.parse::<u64>().unwrap()
         }));
-        assert!(is_success && report["vetoes"] == block_ids.len(), "{report}");
+        assert!(is_success && report["vetoes"] == slots.len(), "{report}");
+        let history = read_file("history.jsonl");
+        let finalized_slots = slots.iter().filter(|slot| history.contains(&format!("\"slot\":{slot},")));
+        assert!(
+            finalized_slots.count() <= 1,
+            "the vetoed slots are {slots:?}, expected at most one on the chain"
+        );
         let (report, is_success) =
             run_with_fault("--timeout-ms 120000 --fault remove-gate --fault scheduler-race");
         assert!(!is_success && report["violations"][0]["kind"] == "wrong_finalized_result", "{report}");
