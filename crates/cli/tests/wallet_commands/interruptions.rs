@@ -524,3 +524,31 @@ fn refused_transfer_resolves_as_its_repetition() {
         assert_eq!(reports[0]["status"], expected);
     }
 }
+
+#[test]
+#[should_panic(expected = "resolve permits a second payment")]
+fn known_issue_refused_transfer_is_superseded_by_the_equal_row_of_a_payout() {
+    let shell = Shell::start(1);
+    shell.run_text("keygen dave.json");
+    shell.run_text("wallet open --key alice --new-key dave.json");
+    let transfer = "transfer --key dave.json --to bob --amount 5 --reference INV-1 --output json";
+    let report: Value =
+        serde_json::from_slice(&shell.build_command(transfer).output().unwrap().stdout).unwrap();
+    shell.run_text("transfer --key alice --to dave.json --amount 20");
+    shell.write_file("rows.csv", "wallet,amount,asset,reference\n2,5,USD,INV-1\n");
+    shell.run_text("payout rows.csv --key dave.json");
+    let resolve =
+        format!("resolve {} --key dave.json --cancel --output json", report["id"].as_str().unwrap());
+    let output = String::from_utf8(shell.build_command(&resolve).output().unwrap().stdout).unwrap();
+    assert!(!output.contains("superseded"), "resolve permits a second payment: {output}");
+}
+
+#[test]
+#[should_panic(expected = "the second party gets no report")]
+fn known_issue_two_parties_with_one_state_directory_get_one_report() {
+    let shell = Shell::start(1);
+    sign_settlement(&shell, "deal.json");
+    interrupt_command(&shell, "settle submit deal.json");
+    assert_eq!(shell.run_json("resolve --key bob")[0]["status"], "applied");
+    assert!(shell.run_json("resolve --key alice") != json!([]), "the second party gets no report");
+}

@@ -322,3 +322,27 @@ fn refused_first_run_replaces_the_result_file_of_an_earlier_payout() {
     }
     assert_eq!(shell.run_json(&format!("{PAY} --id refused"))["paid"], 1);
 }
+
+#[test]
+#[should_panic(expected = "the rerun omits a retained repetition")]
+fn known_issue_rerun_after_pruning_omits_a_retained_repetition() {
+    static PRUNED_HEIGHT: AtomicU64 = AtomicU64::new(0);
+    let shell = Shell::start(1);
+    write_list(&shell, "pay.csv", &["2,1,EUR,a", "2,20,EUR,b"]);
+    interrupt_payout(&shell, "pay.csv", true);
+    shell.run_text("resolve --key alice");
+    let record = shell.run_json("transfer --key carol --to bob --amount 1")["record"].take();
+    PRUNED_HEIGHT.store(record["height"].as_u64().unwrap(), Ordering::Relaxed);
+    shell.run_text(REPEAT_FIRST_ROW);
+    let prune_blocks = |_: &str, request: &mut Value| {
+        let first_height =
+            request["params"]["firstHeight"].as_u64().filter(|_| request["method"] == "getRawBlocks")?;
+        (first_height <= PRUNED_HEIGHT.load(Ordering::Relaxed)).then(|| build_pruned_response(request))
+    };
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    proxy.set_faults(Faults { intercept_request: Some(prune_blocks), ..Faults::default() });
+    let output = shell.build_command(&format!("{PAY} --rpc {}", proxy.address)).output().unwrap();
+    let error = String::from_utf8(output.stderr).unwrap();
+    assert!(error.contains("were not compared"), "{error}");
+    assert!(error.contains("May be paid twice: line 2:"), "the rerun omits a retained repetition: {error}");
+}
