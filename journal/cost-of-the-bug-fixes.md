@@ -37,4 +37,21 @@ Commits 5375cf57 and 352bc236 ran alternately, three times each, on the same kin
 
 The payout's cost is that of [sending one batch at a time](bugs/payout-misses-payment-during-run.md). The queue's fixes were measured only together.
 
+## With the guard's earlier veto and the queue's barrier
+
+Commits 5375cf57 and 149f3165 ran the same commands, alternately, three times each. Every transaction was finalized without a violation.
+
+| | 5375cf57 | 149f3165 |
+| --- | --- | --- |
+| Confirmation p99, ms | 44.2, 26.6, 26.7 | 26.4, 27.9, 26.5 |
+| Finalization p99, ms | 403, 355, 355 | 354, 358, 355 |
+| A validator's CPU time per transaction, µs | 54.3, 55.5, 54.5 | 55.5, 54.3, 54.7 |
+| A payout to 100,000 payees, s | 2.2, 2.3, 3.6 | 8.8, 6.3, 6.7 |
+| The p50 that the queue adds with PostgreSQL, ms | 10, 16, 13 | 34, 17, 15 |
+| Its added p99 | 13, 118, 13 | 311, 284, 292 |
+| The same p50 with SQLite | 13, 18, 13 | 13, 19, 17 |
+| Its added p99 | 28, 38, 2 | 301, 274, 259 |
+
+The host delayed the first run of 149f3165 and the last of 5375cf57. The queue's p99 is probably that of its start: the first transaction goes out alone, and its 330 ms are 4% of a run of 8 s. No run had a warm-up.
+
 Not measured: private nodes, the history store's read-back, and its worker process.

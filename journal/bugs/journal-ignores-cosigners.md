@@ -24,3 +24,4 @@
 | `settle sign` failed with `HOME=/dev/null` | A path through a file was an error | It has no journal, like a missing one | `signer_needs_no_directory_at_its_state_path` |
 
 Two parties of a settlement that share one state directory still get one report between them. Keeping the journal for the sender was rejected: on a cosigner's own machine, nothing would ever end it.
+The test is `known_issue_two_parties_with_one_state_directory_get_one_report`.

@@ -24,3 +24,4 @@ A payment between two runs counts for five days after the last paid row, which i
 
 **Limits.** The first run after a recovery applies no bound of five days, because slots of two chains are not comparable, so it may report a later, intended payment once. If the archive cannot serve the search, the run warns and continues.
 A run that continues on a pruned node also omits the retained blocks before its start, with the warning. Searching from the first retained block was not built, because the node may prune it during the search, which would fail the run.
+The test is `known_issue_rerun_after_pruning_omits_a_retained_repetition`.
