@@ -29,3 +29,5 @@ The height alone would not do, because a backfill stores rows that were never lo
 **Not covered.** If no block of the lost end has a row, nothing shows the loss, and the disk is a [stale one](../../docs/consensus.md#restart). A power loss can leave an intact log without a readable watermark too.
 
 **Test.** `a_start_detects_a_log_that_ends_below_its_history`.
+
+**A regression of that fix,** found by a model tester of it: every start of a gateway read all rows of its history, 0.94 GB per day of retention, because its log has no block at which the search could end. A gateway now omits the search. The test is `a_start_of_a_gateway_does_not_search_its_history_for_logged_rows`.

@@ -394,3 +394,22 @@ fn randomly_damaged_sources_give_every_reachable_block_and_lose_none_silently() 
     }
     assert!(!outcome_counts.contains(&0), "{outcome_counts:?}");
 }
+
+#[test]
+fn a_start_of_a_gateway_does_not_search_its_history_for_logged_rows() {
+    for is_gateway in [false, true] {
+        let network = Network::new(4);
+        let chain = network.extend_chain(&[], 20);
+        let source = network.write_source(&chain);
+        drop(network.write_history(&source, &chain));
+        // Only the search reports these rows.
+        std::fs::remove_dir_all(source.join("log")).unwrap();
+        let directory = network.open_directory(&source);
+        if is_gateway {
+            directory.bind_owner(mesa_storage::DirectoryOwner::Gateway).unwrap();
+        }
+        let state = BlockLog::open_for_signer(&directory, 0).unwrap().1.safety_state;
+        let is_searched = format!("{state:?}").contains("which the history has taken from it");
+        assert_eq!(is_searched, !is_gateway, "{state:?}");
+    }
+}

@@ -101,7 +101,9 @@ impl LogScan {
                 .push((sequence, format!("log segment {sequence} ends before synced offset {length}")));
         }
         // The watermark can be lost or outdated together with the log's end. Other damage already explains such a row.
+        // A gateway logs no block, so its search would read every row.
         if scan.find_new_damage().is_none()
+            && !directory.is_owned_by_gateway()?
             && let Some(height) = find_logged_row_above(directory, scan.max_height)?
         {
             let reason =
