@@ -18,7 +18,7 @@
 
 **Cost.** The store reads the instruction tag of each confirmed entry, which was not measured. Each snapshot replaces one more file, of 20 bytes per removal and at most 5 MB. The export still makes one `getWallet` per customer and check, to forget former customers: 50,000 took 2 s on loopback, with a development build.
 
-**Still open.** A node does not know the removals below the snapshot from which it started after a state sync, an upgrade from 0.4.0 or the loss of the file. It also drops the oldest beyond 262,144, which a stranger can cause for the fees of about 75,000 transactions. For those blocks the export warns, and fails for a wallet with an earlier row, even if no row is missing. It omits a wallet without one.
+**Still open.** A node does not know the removals below the snapshot from which it started after a state sync, an upgrade from 0.4.0 or the loss of the file. It also drops the oldest beyond 262,144, which a stranger can cause for the fees of 38,000 transactions of one wallet (`known_issue_one_wallet_evicts_all_removals`). Keeping only each pair's last removal was not attempted: a start from an older snapshot needs the earlier ones, and distinct pairs would still fill the record. For those blocks the export warns, and fails for a wallet with an earlier row, even if no row is missing. It omits a wallet without one.
 
 | Option for that remainder | Verdict |
 | --- | --- |

@@ -1,16 +1,19 @@
 """`mesa export postings --guardian` after a customer has removed that guardian."""
 
+import asyncio
 import json
 import subprocess
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import pytest
-from conftest import PROGRAM, Cluster, run_cluster
+from conftest import PROGRAM, Cluster, reserve_ports, run_cluster
 from known_issues import KnownIssueError, known_issue
 from test_known_issues import BOB, CAROL, PRIVATE_TUNING, run_command
 from test_known_storage_issues import Network, Node, network, wait_until
+from test_successors import recover_chain, run_node, run_proxy
 
 __all__ = ["network"]
 
@@ -71,13 +74,16 @@ class RestartableCluster:
     node: Node
     cluster: Cluster
 
-    def restart_from_later_snapshot(self, keeps_record: bool) -> None:
-        """Without the record of removals, the node starts as it does after a state sync."""
+    def kill_after_later_snapshot(self) -> None:
         # The next snapshot may have begun before the last transaction was finalized.
         self.node.wait_for_blocks(40)
         count = self.node.read_log().count("snapshot published") + 2
         wait_until("two more snapshots", lambda: self.node.read_log().count("snapshot published") >= count)
         self.node.kill_process()
+
+    def restart_from_later_snapshot(self, keeps_record: bool) -> None:
+        """Without the record of removals, the node starts as it does after a state sync."""
+        self.kill_after_later_snapshot()
         if not keeps_record:
             (self.node.directory / "data/history/guardian-removals").unlink()
         self.network.start_node(self.node, *SNAPSHOT_SETTINGS)
@@ -99,11 +105,66 @@ def test_export_has_a_former_customer_after_a_restart(restartable: RestartableCl
     assert read_references(restartable.cluster) == ["CLOSING"]
 
 
-def test_export_fails_once_for_a_removal_that_the_node_lacks(restartable: RestartableCluster) -> None:
+async def test_archive_of_a_recovery_has_a_former_customer(restartable: RestartableCluster) -> None:
+    cluster = restartable.cluster
+    pay_as_customer(cluster, "bob", "CLOSING")
+    restartable.kill_after_later_snapshot()
+    with reserve_ports() as port:
+        recover_chain(cluster, port)
+        cluster.addresses = [f"127.0.0.1:{port}"]
+        async with run_node(
+            "archive", cluster.directory / "next/predecessor/archive.toml", cluster.addresses[0]
+        ):
+            assert "has not recorded" not in run_command(cluster, EXPORT).stderr
+    assert read_references(cluster) == ["CLOSING"]
+
+
+def test_node_logs_a_damaged_record(restartable: RestartableCluster) -> None:
+    node, message = restartable.node, "cannot read the removals of guardians"
+    restartable.kill_after_later_snapshot()
+    assert message not in node.read_log()
+    (node.directory / "data/history/guardian-removals").write_bytes(b"damaged")
+    restartable.network.start_node(node, *SNAPSHOT_SETTINGS)
+    node.wait_for_blocks(1)
+    assert message in node.read_log()
+
+
+async def test_export_reports_a_removal_above_the_cursor_of_its_check(
+    restartable: RestartableCluster,
+) -> None:
+    cluster = restartable.cluster
+    run_command(cluster, "wallet set-guardians carol --key bob")
+    restartable.node.wait_for_blocks(10)
+
+    def remove_before_check(request: Any) -> None:
+        if request["method"] == "getWallet" and str(request["params"]["wallet"]) == str(BOB):
+            proxy.alter_request = lambda _: None
+            pay_as_customer(cluster, "bob", "CLOSING")
+            restartable.node.wait_for_blocks(10)
+
+    async with run_proxy(f"http://{cluster.addresses[0]}") as proxy:
+        proxy.alter_request = remove_before_check
+        await asyncio.to_thread(run_command, cluster, f"{EXPORT} --rpc={proxy.address}")
+        assert proxy.alter_request is not remove_before_check
+    restartable.restart_from_later_snapshot(keeps_record=False)
+    result = run_command(cluster, EXPORT, check=False)
+    assert result.returncode == 1 and f"wallet {BOB} has removed guardian" in result.stderr, result.stderr
+    assert run_command(cluster, EXPORT).stderr == ""
+
+
+@pytest.mark.parametrize("has_customers", [True, False], ids=["current", "0.4.0"])
+def test_export_fails_once_for_a_removal_that_the_node_lacks(
+    restartable: RestartableCluster, has_customers: bool
+) -> None:
     cluster = restartable.cluster
     for name in ("alice", "bob"):
         run_command(cluster, f"wallet set-guardians carol --key {name}")
     run_command(cluster, EXPORT)
+    if not has_customers:
+        cursor_path = cluster.directory.parent / "postings.cursor"
+        content = json.loads(cursor_path.read_text())
+        del content["customers"]
+        cursor_path.write_text(json.dumps(content))
     pay_as_customer(cluster, "bob", "CLOSING")
     restartable.restart_from_later_snapshot(keeps_record=False)
     pay_as_customer(cluster, "alice", "RECORDED")
@@ -125,3 +186,20 @@ def test_known_issue_export_omits_an_unrecorded_customer_without_a_row(
     assert "has not recorded the removals" in result.stderr
     if result.returncode == 0 and not read_references(restartable.cluster):
         raise KnownIssueError("the export has succeeded without a debit that was made under the guardian")
+
+
+@known_issue
+def test_known_issue_export_rejects_its_uncommitted_rows_after_a_new_customer(cluster: Cluster) -> None:
+    cursor_path = cluster.directory.parent / "postings.cursor"
+    run_command(cluster, "wallet set-guardians carol --key bob")
+    run_command(cluster, EXPORT)
+    committed_cursor = cursor_path.read_bytes()
+    run_command(cluster, "transfer --key alice --to bob --amount 1")
+    run_command(cluster, EXPORT)
+    # This is the state after a kill between the rows and their commit.
+    cursor_path.write_bytes(committed_cursor)
+    run_command(cluster, "wallet set-guardians carol --key alice")
+    result = run_command(cluster, EXPORT, check=False)
+    if "has bytes that are not this export's rows" in result.stderr:
+        raise KnownIssueError("the export has rejected rows that it wrote")
+    assert result.returncode == 0, result.stderr

@@ -5,7 +5,8 @@
 //! published, so the replay after a restart continues it. After any other start, it begins at the loaded snapshot.
 
 use std::collections::VecDeque;
-use std::path::PathBuf;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mesa_types::{Code, ExecutedBlock, Transaction, WalletId};
@@ -17,6 +18,7 @@ use crate::files::Metadata;
 use crate::workers::Shared;
 use crate::{ChainStore, DataDirectory, ReadLevel, ReceiptLocation, StateView};
 
+const FILE_NAME: &str = "guardian-removals";
 /// Beyond this count, the oldest removal is dropped, which raises the start height.
 const MAX_REMOVAL_COUNT: usize = 1 << 18;
 
@@ -38,6 +40,33 @@ struct SavedRecord {
 
 impl Metadata for SavedRecord {
     const MAGIC: &'static [u8; 8] = b"MESAGRDN";
+}
+
+/// Returns `None` if the file at `path` is absent or unreadable. Only another format version is an error.
+fn read_saved_record(path: &Path) -> Result<Option<SavedRecord>> {
+    match SavedRecord::read_file(path) {
+        Err(error @ StorageError::Version { .. }) => Err(error),
+        Err(StorageError::Io { kind: ErrorKind::NotFound, .. }) => Ok(None),
+        Err(error) => {
+            tracing::warn!(%error, "cannot read the removals of guardians, so their record starts at the snapshot");
+            Ok(None)
+        }
+        Ok(saved) => Ok(Some(saved)),
+    }
+}
+
+/// Copies the removals up to `snapshot_height` from the data directory at `source_path`, whose snapshot of that height
+/// `directory` has. The store of `directory` must be closed.
+pub fn copy_guardian_removals(
+    source_path: &Path,
+    directory: &DataDirectory,
+    snapshot_height: u64,
+) -> Result<()> {
+    // No file of a source may prevent a recovery.
+    let saved = read_saved_record(&source_path.join("history").join(FILE_NAME)).unwrap_or_default();
+    let Record { start_height, removals, .. } = Record::from_saved(saved, snapshot_height);
+    SavedRecord { start_height, last_height: snapshot_height, removals }
+        .write_file(&directory.get_history_path().join(FILE_NAME))
 }
 
 #[derive(Default)]
@@ -82,11 +111,8 @@ pub(crate) struct GuardianRemovals {
 
 impl GuardianRemovals {
     pub fn open(directory: &DataDirectory, snapshot_height: u64) -> Result<Self> {
-        let path = directory.get_history_path().join("guardian-removals");
-        let saved = match SavedRecord::read_file(&path) {
-            Err(error @ StorageError::Version { .. }) => return Err(error),
-            result => result.ok(),
-        };
+        let path = directory.get_history_path().join(FILE_NAME);
+        let saved = read_saved_record(&path)?;
         Ok(Self { path, record: RwLock::new(Record::from_saved(saved, snapshot_height)) })
     }
 
@@ -167,5 +193,15 @@ mod tests {
         (2..=MAX_REMOVAL_COUNT as u64 + 2).for_each(|height| record.add_removal(build_removal(2, height)));
         assert_eq!((record.start_height, record.removals.len()), (2, MAX_REMOVAL_COUNT));
         assert_eq!(Vec::from_iter(record.last_locations.into_keys()), [(WalletId(2), WalletId(0))]);
+    }
+
+    #[test]
+    #[should_panic(expected = "wallet 2 has evicted the removal of wallet 1")]
+    fn known_issue_one_wallet_evicts_all_removals() {
+        let mut record = Record::default();
+        record.add_removal(build_removal(1, 1));
+        (2..=MAX_REMOVAL_COUNT as u64 + 1).for_each(|height| record.add_removal(build_removal(2, height)));
+        let has_removal = record.last_locations.contains_key(&(WalletId(1), WalletId(0)));
+        assert!(has_removal, "wallet 2 has evicted the removal of wallet 1");
     }
 }

@@ -121,7 +121,7 @@ async fn export_postings(arguments: PostingsArguments, format: OutputFormat) -> 
         let is_check_due =
             arguments.follow && check_time.elapsed() >= CUSTOMER_CHECK_INTERVAL * interval_factor;
         if let Some(guardian) = filter.guardian.filter(|_| is_complete || is_check_due) {
-            match customers.remove_former_customers(&client, guardian).await {
+            match customers.remove_former_customers(&client, guardian, cursor.height).await {
                 Err(error) if arguments.follow && error.is_retryable() => {
                     print_diagnostic(format_args!(
                         "warning: cannot check the customers' guardians yet: {error}"

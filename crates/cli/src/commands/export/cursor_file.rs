@@ -5,7 +5,7 @@
 //! compares them with the rows that it would write.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, Seek, SeekFrom};
+use std::io::{BufRead, BufReader, Read, Seek, SeekFrom};
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -107,7 +107,7 @@ impl CursorFile {
         let mut output = output.try_clone()?;
         output.seek(SeekFrom::End(0))?;
         let metadata = output.metadata()?;
-        let content: Option<Content<_>> = match std::fs::read(path) {
+        let content: Option<Content<serde_json::Map<_, _>>> = match std::fs::read(path) {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => None,
             text => Some(serde_json::from_slice(&text?).context("it is not a cursor file")?),
         };
@@ -156,7 +156,17 @@ impl CursorFile {
             file.output.set_len(file.total_bytes)?;
             file.output.seek(SeekFrom::End(0))?;
         }
-        Ok((file, customers.unwrap_or_default()))
+        let fields = customers.unwrap_or_default();
+        let customers = match file.reader.as_ref() {
+            // A cursor file of release 0.4.0 lacks that field.
+            Some(mut reader) if filter.guardian.is_some() && !fields.contains_key("customers") => {
+                reader.rewind()?;
+                Customers::from_rows(BufReader::new(reader.take(verified_bytes)))
+                    .context("cannot read the output")?
+            }
+            _ => serde_json::from_value(fields.into()).context("it is not a cursor file")?,
+        };
+        Ok((file, customers))
     }
 
     pub fn get_stored_cursor(&self) -> Option<Cursor> {

@@ -1,9 +1,11 @@
 //! Detects the customers whose last postings an export with `--guardian` may lack.
 //!
 //! A node omits a former customer only if it has not recorded the removal of the guardian, and only in the blocks up to
-//! its `completeAfterHeight`. A wallet with an exported row stays in the set until a check has seen its removal.
+//! its `completeAfterHeight`. A wallet with an exported row is tracked until the export has read the blocks up to the
+//! state in which a check has seen its removal.
 
 use std::collections::BTreeSet;
+use std::io::BufRead;
 
 use futures_util::{StreamExt, TryStreamExt};
 use mesa_api::methods::{GetSlot, GetWallet};
@@ -23,6 +25,14 @@ struct Gap {
     selected_wallets: BTreeSet<WalletId>,
 }
 
+/// Former customers whose last postings may be above the cursor.
+#[derive(Default, Serialize, Deserialize)]
+struct Departures {
+    /// Each of `wallets` has removed the guardian at or below this height.
+    height: u64,
+    wallets: BTreeSet<WalletId>,
+}
+
 /// It is part of the cursor file.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Customers {
@@ -30,9 +40,24 @@ pub struct Customers {
     wallets: BTreeSet<WalletId>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     gap: Option<Gap>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    departures: Option<Departures>,
 }
 
 impl Customers {
+    /// Collects the wallets of the exported `rows`, and skips each other line.
+    pub fn from_rows(rows: impl BufRead) -> std::io::Result<Self> {
+        #[derive(Deserialize)]
+        struct Row {
+            wallet: WalletId,
+        }
+        let mut customers = Self::default();
+        for line in rows.split(b'\n') {
+            customers.wallets.extend(serde_json::from_slice(&line?).ok().map(|Row { wallet }| wallet));
+        }
+        Ok(customers)
+    }
+
     pub fn get_count(&self) -> usize {
         self.wallets.len()
     }
@@ -44,6 +69,7 @@ impl Customers {
         after_height: u64,
         complete_after_height: Option<u64>,
     ) -> bool {
+        self.departures.take_if(|departures| self.gap.is_none() && departures.height <= after_height);
         let has_gap = complete_after_height.is_none_or(|height| height > after_height);
         if has_gap && self.gap.as_ref().is_none_or(|gap| gap.height != complete_after_height) {
             let height = complete_after_height.filter(|_| self.gap.is_none());
@@ -59,30 +85,41 @@ impl Customers {
         has_gap
     }
 
-    /// Forgets the wallets that lack `guardian` in a state after that of each earlier read. Returns those of them whose
-    /// postings may be missing.
+    /// Moves the wallets that lack `guardian` in a state after that of each earlier read to the departures. Removes and
+    /// returns those departures whose postings up to `cursor_height` may be missing.
     pub async fn remove_former_customers(
         &mut self,
         client: &Client,
         guardian: WalletId,
+        cursor_height: u64,
     ) -> Result<BTreeSet<WalletId>, ClientError> {
         let slot = client.read(&GetSlot {}, ReadOptions::FINALIZED).await?.value;
         let select_former = |&wallet: &WalletId| async move {
-            let policy =
+            let (policy, height) =
                 match client.read(&GetWallet { wallet }, ReadOptions::FINALIZED.with_min_slot(slot)).await {
                     // A faulty node's row must not stop every later run.
-                    Err(error) if error.get_code() == Some(ErrorCode::NotFound) => None,
-                    response => response?.value.policy,
+                    Err(error) if error.get_code() == Some(ErrorCode::NotFound) => (None, 0),
+                    response => response.map(|response| (response.value.policy, response.context.height))?,
                 };
             let has_guardian = policy.is_some_and(|policy| policy.guardians.contains(&guardian));
-            Ok::<_, ClientError>((!has_guardian).then_some(wallet))
+            Ok::<_, ClientError>((!has_guardian).then_some((wallet, height)))
         };
         let reads =
             futures_util::stream::iter(&self.wallets).map(select_former).buffer_unordered(CONCURRENT_READS);
-        let former_wallets: BTreeSet<_> =
-            reads.try_filter_map(async |wallet| Ok(wallet)).try_collect().await?;
-        self.wallets.retain(|wallet| !former_wallets.contains(wallet));
-        Ok(self.gap.take().map(|gap| &former_wallets - &gap.selected_wallets).unwrap_or_default())
+        let former_wallets: Vec<_> = reads.try_filter_map(async |wallet| Ok(wallet)).try_collect().await?;
+        let mut departures = self.departures.take().unwrap_or_default();
+        for (wallet, height) in former_wallets {
+            self.wallets.remove(&wallet);
+            departures.wallets.insert(wallet);
+            departures.height = departures.height.max(height);
+        }
+        let incomplete_wallets =
+            self.gap.as_ref().map(|gap| &departures.wallets - &gap.selected_wallets).unwrap_or_default();
+        departures.wallets.retain(|wallet| !incomplete_wallets.contains(wallet));
+        // A gap that continues above the cursor keeps its `selected_wallets`.
+        self.gap.take_if(|gap| gap.height.is_none_or(|height| height <= cursor_height));
+        self.departures = (!departures.wallets.is_empty()).then_some(departures);
+        Ok(incomplete_wallets)
     }
 }
 
