@@ -10,6 +10,7 @@ from typing import Any
 
 import pytest
 from conftest import Cluster, reserve_ports
+from known_issues import KnownIssueError, known_issue
 from test_faults import Proxy
 from test_faulty_validators import replace_with_error
 from test_payment_queue import PAYMENT, location, read_paid_amount
@@ -360,6 +361,34 @@ async def test_barrier_executes_beside_a_busy_payer(launcher: Launcher, alice: W
         await replace(launcher, addresses=[proxy.address]).pay_once("create", location)
     assert end_nonce > 100
     assert await read_paid_amount(alice.client) == 1
+
+
+@known_issue
+@needs_sqlite
+async def test_known_issue_busy_payer_supersedes_every_round_of_a_payment(
+    launcher: Launcher, alice: Wallet, location: str
+) -> None:
+    """After the barrier, another payer consumes 100 nonces before each of 10 rounds reaches the node."""
+    round_nonces, max_round_count = set[int](), 10
+
+    async def consume_nonces(request: Any) -> None:
+        if encodings := (request.get("params") or {}).get("transactions"):
+            nonce = SignedTransaction.decode(launcher.cluster.chain_id, b64decode(encodings[0])).nonce
+            if nonce not in round_nonces and len(round_nonces) < max_round_count:
+                round_nonces.add(nonce)
+                await alice._refresh_nonce()
+                await alice.execute_instructions([instructions.noop()] * 100, "confirmed")
+
+    async with (
+        run_proxy(launcher.addresses[0]) as proxy,
+        replace(launcher, addresses=[proxy.address]).run_worker("create", location) as worker,
+    ):
+        assert (await worker.submit_payment("INV-1")).code == "applied"
+        proxy.alter_request = consume_nonces
+        assert (await worker.submit_payment("INV-2")).code == "applied"
+    assert await read_paid_amount(alice.client) == 2
+    if len(round_nonces) == max_round_count:
+        raise KnownIssueError("the payment executed only after the other payer had stopped")
 
 
 @needs_sqlite
