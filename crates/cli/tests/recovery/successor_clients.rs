@@ -26,6 +26,7 @@ use crate::support::*;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 /// A block this far below the last one is proven by a confirmation, and not by a link to the last one.
 const CONFIRMATION_DISTANCE: u64 = 70;
+const DOUBLE_PAYMENT_REPORT: &str = "May be paid twice: line 2:";
 
 /// A `mesa archive` process for the `predecessor` directory that a recovery wrote.
 pub struct SealedArchive {
@@ -393,6 +394,95 @@ fn unfinished_payout_reports_the_repetitions_on_both_chains_once() {
     repeat_row(&shell, 4, "BONUS");
     shell.assert_failure("payout pay.csv", "2 rows that this payout paid may be paid twice");
     assert_eq!(shell.run_json("payout pay.csv")["already_paid"], 3);
+}
+
+/// Interrupts a payout whose line 2 pays 2 EUR with the reference `RENT`, runs `command` as another payer, and recovers
+/// the chain. Calls `check_successor` with a shell that lists the old archive, and the report of `command`.
+fn recover_unfinished_payout(command: &str, check_successor: impl FnOnce(Shell, Value)) {
+    let mut first = start_validator();
+    let shell = Shell::new(&first);
+    shell.write_payout("pay.csv", &["RENT"]);
+    shell.interrupt_command("payout pay.csv");
+    let report = shell.run_json(&format!("{command} --to 2 --asset EUR --amount 2 --state-dir other"));
+    let directory = write_successor(&mut first, "second");
+    let _second = first.start_successor("second");
+    let archive = SealedArchive::start(&directory, &directory, &[]).unwrap();
+    check_successor(shell.with_archives(&[&archive.address]), report);
+}
+
+/// Runs that payout again, and returns its standard error. It must succeed or report a double payment.
+fn rerun_payout(shell: &Shell) -> String {
+    let output = shell.build_command("payout pay.csv --trust-old-archive").output().unwrap();
+    let message = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success() || message.contains(DOUBLE_PAYMENT_REPORT), "{message}");
+    message
+}
+
+#[test]
+#[should_panic(expected = "the rerun reports the capture of a hold with another reference")]
+fn known_issue_rerun_after_a_recovery_reports_an_unrelated_capture() {
+    recover_unfinished_payout("hold place --expires-in 1h --reference HOTEL", |shell, report| {
+        let hold_id = &report["record"]["nonce"];
+        shell.run_json(&format!("hold capture --key wallets/bob.json --from 1 --id {hold_id}"));
+        let is_reported = rerun_payout(&shell).contains(DOUBLE_PAYMENT_REPORT);
+        assert!(!is_reported, "the rerun reports the capture of a hold with another reference");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the rerun omits the live hold that repeats line 2")]
+fn known_issue_rerun_after_a_recovery_omits_a_live_hold() {
+    recover_unfinished_payout("hold place --expires-in 1h --reference RENT", |shell, _| {
+        let is_reported = rerun_payout(&shell).contains(DOUBLE_PAYMENT_REPORT);
+        assert!(is_reported, "the rerun omits the live hold that repeats line 2");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the failed run has ended the comparison of line 2")]
+fn known_issue_archive_outage_ends_the_comparison_of_paid_rows() {
+    recover_unfinished_payout("transfer --reference RENT", |shell, _| {
+        let refuse_history = |_: &str, request: &mut Value| {
+            let error = mesa_client::api::RpcError::new(ErrorCode::Forbidden, "the history is withheld");
+            (request["method"] == "getHistory")
+                .then(|| serde_json::json!({"jsonrpc": "2.0", "id": request["id"], "error": error}))
+        };
+        let proxy = Proxy::start(shell.old_archives.as_ref().unwrap(), None);
+        proxy.set_faults(proxy::Faults { intercept_request: Some(refuse_history), ..Default::default() });
+        // The search for the unpaid row needs the archive too, so the run fails.
+        shell.write_payout("pay.csv", &["RENT", "SALARY"]);
+        shell.with_archives(&[&proxy.address]).assert_failure("payout pay.csv", "the history is withheld");
+        let is_reported = rerun_payout(&shell).contains(DOUBLE_PAYMENT_REPORT);
+        assert!(is_reported, "the failed run has ended the comparison of line 2");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the rerun neither compares line 2 nor warns")]
+fn known_issue_journal_inherited_by_release_0_4_0_is_never_compared() {
+    recover_unfinished_payout("transfer --reference RENT", |shell, _| {
+        shell.run_json("payout pay.csv --dry-run");
+        let list_paths = |path: PathBuf| std::fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
+        let mut journals = list_paths(shell.directory.join("state"))
+            .filter(|path| path.is_dir())
+            .flat_map(list_paths)
+            .filter_map(|path| Some((std::fs::read_to_string(&path).ok()?, path)));
+        let (text, path) = journals.find(|(text, _)| text.contains(r#"{"inherited":"#)).unwrap();
+        // Release 0.4.0 writes that record without `comparison`.
+        let remove_comparison = |line: &str| {
+            let mut record: Value = serde_json::from_str(line).unwrap();
+            if let Some(Value::Object(fields)) = record.get_mut("inherited") {
+                fields.remove("comparison").unwrap();
+            }
+            format!("{record}\n")
+        };
+        std::fs::write(path, String::from_iter(text.lines().map(remove_comparison))).unwrap();
+        let message = rerun_payout(&shell);
+        assert!(
+            message.contains(DOUBLE_PAYMENT_REPORT) || message.contains("were not compared"),
+            "the rerun neither compares line 2 nor warns"
+        );
+    });
 }
 
 #[test]
