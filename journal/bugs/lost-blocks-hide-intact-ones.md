@@ -8,6 +8,6 @@
 - **Cost.** A read below a loss takes about 12 more heads for the search, up to 128 for the confirmation, and one signature check. The derived checkpoints are kept.
 - **What no fix covers.** The blocks between the last confirmation and the loss, blocks of retired keys, and an ended chain, which has no current set. In each case nothing that the node trusts covers the block, so it [looks like a forgery](backup-without-last-volume-serves-nothing.md). `trusted_results` ends the refusal.
 - **Tests.** `a_confirmation_of_the_current_set_links_the_blocks_below_lost_ones`, and on real processes `test_new_gateway_serves_the_blocks_below_a_lost_volume`. No test moves a genuine block to another height.
-- **Second reader**, a model, from the code. The three cases hold. The second includes a mere change of stakes, rightly: a current member's vote alone proves no confirmation. Two remarks, neither run:
-  - One small fix is left. If the search ends in a run of intact blocks that lies between two losses and has no confirmation, `find_confirmed_anchor` gives up, although a lower run may have one. It could search again below that run.
+- **Second reader**, a model, from the code. The three cases hold. The second includes a mere change of stakes, rightly: a current member's vote alone proves no confirmation. Two remarks, of which the second was not run:
+  - If the search ended in a run of intact blocks that lies between two losses and has no confirmation, `find_confirmed_anchor` gave up, although a lower run had one. That is fixed: it searches again below the run, in at most 16 runs, each for one more binary search. Without that, `intact_blocks_without_a_confirmation_between_two_losses_hide_no_lower_block` had blocks 1 and 2 refused.
   - The check for another result helps only if the block at the anchor is readable. If it is lost, or the store ends below it, any chain that the current keys have confirmed is served: a second run of one genesis, or blocks that an earlier release's `recover apply` abandoned. Both need over 1/3 of the stake to have signed two chains.

@@ -236,3 +236,18 @@ fn a_confirmation_of_the_current_set_links_the_blocks_below_lost_ones() {
         assert_eq!(Vec::from_iter((1..=550).filter(is_served)), expected);
     }
 }
+
+#[test]
+fn intact_blocks_without_a_confirmation_between_two_losses_hide_no_lower_block() {
+    let (model, objects) = (ChainModel::new(10, 3).with_idle_blocks(600), MemoryObjects::new(0));
+    let writer = SteppedNode::start_writer(&model, objects.build_config(1));
+    writer.finalize_to(&model, 30).stepped.run_sealing().unwrap();
+    objects.remove_objects("results").unwrap();
+    // Block 12 has no confirmation.
+    for height in [11, 13] {
+        objects.remove_objects(&format!("blocks/{height:016}")).unwrap();
+    }
+    let reader = start_anchoring_reader(&model, &objects, 30, CurrentSet(0));
+    let served_heights = (1..=30).filter(|height| reader.stepped.store.read_block(*height).is_ok());
+    assert_eq!(Vec::from_iter(served_heights), Vec::from_iter((1..=10).chain(14..=30)));
+}
