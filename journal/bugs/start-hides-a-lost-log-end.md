@@ -22,12 +22,27 @@ Saving the old watermark would give an exact bound, but needs a new file, and wo
 **Cause.** Only the log's own files could show damage, although the history had rows of the lost blocks. This entry had wrongly called the case a stale disk.
 
 **Fix.** A row has its proposal's location only once that record is synced. So a valid row with a location, above the log's highest height, is damage: the signer state is lost, and the cut rows are saved. It also detects an older copy of `log/` beside a current history.
-The height alone would not do, because a backfill stores rows that were never logged, and a block can be finalized before its record is synced. The check yields to other new damage, which could otherwise no longer keep a provably latest signer state.
+The height alone would not do, because a backfill stores rows that were never logged, and a block can be finalized before its record is synced.
 
-**Cost.** A start reads the length of one `rows` file, and the rows above the log.
+**Cost.** A start reads the length of one `rows` file, and up to 16,384 rows above the log.
 
 **Not covered.** If no block of the lost end has a row, nothing shows the loss, and the disk is a [stale one](../../docs/consensus.md#restart). A power loss can leave an intact log without a readable watermark too.
 
 **Test.** `a_start_detects_a_log_that_ends_below_its_history`.
 
-**A regression of that fix,** found by a model tester of it: every start of a gateway read all rows of its history, 0.94 GB per day of retention, because its log has no block at which the search could end. A gateway now omits the search. The test is `a_start_of_a_gateway_does_not_search_its_history_for_logged_rows`.
+**A regression of that fix,** found by a model tester of it: every start of a gateway read all rows of its history, 0.94 GB per day of retention, because its log has no block at which the search could end. The first fix exempted gateways, and missed a sealed archive whose last snapshot is at its last block, and whose log therefore has none.
+The search now reads the lowest and the highest 8,192 rows above the log, on every kind of node. It misses a loss only if both ranges have no logged row, as between two long backfills without any later finalized block. A bound at the snapshot's height would miss a log that is lost right after a snapshot. The test is `a_log_without_blocks_opens_with_a_bounded_search_of_the_history`: 16 MB of rows cost about 2 MB of reads.
+
+## With earlier damage
+
+**Found by** a model reader of the second fix, as a lead. It was reproduced on data directories that a test writes, not on real processes.
+
+**Symptom.** A log had lost its end, its `watermark` was as old, and one byte of an earlier payload had changed. A start kept the outdated signer state, and the source then counted as complete. A recovery from it and an older source ended at height 12 of 20 without a refusal.
+
+**Cause.** The search yielded to any other new damage, since a damaged batch also leaves a row above the readable log, and must not cost a later signer state. That start then raised the new segment's `prior_height` above the rows, so no later one searched them.
+
+**Fix.** The search always runs. Beside other damage, a row counts only if its proposal's location is at or after the end of the last valid batch, which no damage before the signer state explains.
+
+**Cost.** A start with new damage reads the same rows as any other.
+
+**Test.** `earlier_damage_does_not_hide_that_a_log_ends_below_its_history`, which also shows that the damage alone still keeps the state.

@@ -145,11 +145,6 @@ impl DataDirectory {
         Ok(!files::list_names(&self.get_log_path())?.is_empty() || !self.list_snapshot_heights()?.is_empty())
     }
 
-    pub(crate) fn is_owned_by_gateway(&self) -> Result<bool> {
-        let (log_path, owner_path) = (self.get_log_path(), self.get_owner_path(DirectoryOwner::Gateway));
-        Ok(files::list_names(&log_path)?.iter().any(|name| log_path.join(name) == owner_path))
-    }
-
     /// Whether [`Self::bind_owner`] has recorded any owner.
     pub fn has_owner(&self) -> Result<bool> {
         Ok(files::list_names(&self.get_log_path())?.iter().any(|name| name.starts_with(OWNER_PREFIX)))

@@ -232,6 +232,30 @@ fn a_start_detects_a_log_that_ends_below_its_history() {
 }
 
 #[test]
+fn earlier_damage_does_not_hide_that_a_log_ends_below_its_history() {
+    for has_lost_end in [false, true] {
+        let network = Network::new(4);
+        let chain = network.extend_chain(&[], 20);
+        let source = network.write_source(&chain[..10]);
+        let state = LogRecord::SafetyState(SafetyState::for_genesis(&network.chain_id).encode().into());
+        network.append_to_log(&source, &[]).append_records(&[state]).unwrap();
+        let paths = [".segment", "watermark"].map(|suffix| find_file(&source, suffix));
+        let contents = paths.each_ref().map(|path| std::fs::read(path).unwrap());
+        network.append_to_log(&source, &chain[10..]);
+        drop(network.write_history(&source, &chain[..if has_lost_end { 12 } else { 10 }]));
+        paths.iter().zip(contents).for_each(|(path, bytes)| std::fs::write(path, bytes).unwrap());
+        // The row of this block is above the readable log too, but its proposal precedes the last signer state.
+        damage_payload(&source, &chain[9]);
+        let state = BlockLog::open_for_signer(&network.open_directory(&source), 0).unwrap().1.safety_state;
+        if has_lost_end {
+            let older = network.write_source(&chain[..12]);
+            network.assert_loses(&[&source, &older], &chain[..12], "may lack the latest blocks");
+        }
+        assert_eq!(matches!(state, StoredSafetyState::Lost { .. }), has_lost_end, "{state:?}");
+    }
+}
+
+#[test]
 fn a_log_that_has_lost_its_last_signer_state_counts_as_truncated_despite_a_later_record() {
     let network = Network::new(4);
     let chain = network.append_block(&network.extend_chain(&[], 10), true, |_| ());
@@ -393,23 +417,4 @@ fn randomly_damaged_sources_give_every_reachable_block_and_lose_none_silently() 
         outcome_counts[usize::from(height < certified_height)] += 1;
     }
     assert!(!outcome_counts.contains(&0), "{outcome_counts:?}");
-}
-
-#[test]
-fn a_start_of_a_gateway_does_not_search_its_history_for_logged_rows() {
-    for is_gateway in [false, true] {
-        let network = Network::new(4);
-        let chain = network.extend_chain(&[], 20);
-        let source = network.write_source(&chain);
-        drop(network.write_history(&source, &chain));
-        // Only the search reports these rows.
-        std::fs::remove_dir_all(source.join("log")).unwrap();
-        let directory = network.open_directory(&source);
-        if is_gateway {
-            directory.bind_owner(mesa_storage::DirectoryOwner::Gateway).unwrap();
-        }
-        let state = BlockLog::open_for_signer(&directory, 0).unwrap().1.safety_state;
-        let is_searched = format!("{state:?}").contains("which the history has taken from it");
-        assert_eq!(is_searched, !is_gateway, "{state:?}");
-    }
 }

@@ -18,6 +18,8 @@ use crate::salvage::{Content, SalvagedItem, Visitor, skip_damage};
 use crate::{ChainPosition, DataDirectory};
 
 const READ_AHEAD_BYTES: usize = 1 << 20;
+/// The rows above a log that a start searches at each of their two ends.
+const SEARCHED_ROW_COUNT: u64 = 8192;
 const CUT_ROWS_SUFFIX: &str = ".cut-rows";
 
 /// What a row and its metadata add to a damaged log.
@@ -96,21 +98,43 @@ pub(crate) fn salvage_history<E: From<StorageError>>(
     Ok(())
 }
 
-/// Returns the height of a row above `max_height` whose proposal the log once had. A row gets that location only after
-/// the proposal's fdatasync, and a backfilled one has none.
-pub(crate) fn find_logged_row_above(directory: &DataDirectory, max_height: u64) -> Result<Option<u64>> {
+/// Returns the height of a row above `max_height` whose proposal the log once had, at a location that `is_match`. A row
+/// gets that location only after the proposal's fdatasync, and a backfilled one has none.
+///
+/// A log without blocks is below a whole history, so only the lowest and the highest of those rows are read. The former
+/// continue the remaining log, and the latter are the last that the node has finalized.
+pub(crate) fn find_logged_row_above(
+    directory: &DataDirectory,
+    max_height: u64,
+    is_match: impl Fn(RecordLocation) -> bool,
+) -> Result<Option<u64>> {
+    let mut volumes = Vec::new();
     for (first_height, path) in list_volumes(directory.get_path())?.into_iter().rev() {
         let first_index = max_height.saturating_add(1).saturating_sub(first_height);
-        let Some(mut rows) = skip_damage(DirectReader::open(&path.join(ROWS_FILE)))? else { continue };
-        for index in first_index..rows.get_length()? / ROW_BYTES as u64 {
-            let row = read_row(&mut rows, &path, first_height, index)?;
-            if let Some(row) = row.filter(|row| row.get_proposal().is_some()) {
-                return Ok(Some(row.height));
-            }
-        }
+        let length = skip_damage(files::find_length(&path.join(ROWS_FILE)))?.flatten().unwrap_or(0);
+        volumes.push((first_height, path, first_index..first_index.max(length / ROW_BYTES as u64)));
         if first_index > 0 {
             break;
         }
+    }
+    for is_highest in [true, false] {
+        let mut remaining_count = SEARCHED_ROW_COUNT;
+        for (first_height, path, indexes) in &volumes {
+            let count = remaining_count.min(indexes.end - indexes.start);
+            if count == 0 {
+                continue;
+            }
+            let Some(mut rows) = skip_damage(DirectReader::open(&path.join(ROWS_FILE)))? else { continue };
+            remaining_count -= count;
+            let start = if is_highest { indexes.end - count } else { indexes.start };
+            for index in start..start + count {
+                let row = read_row(&mut rows, path, *first_height, index)?;
+                if let Some(row) = row.filter(|row| row.get_proposal().is_some_and(&is_match)) {
+                    return Ok(Some(row.height));
+                }
+            }
+        }
+        volumes.reverse();
     }
     Ok(None)
 }

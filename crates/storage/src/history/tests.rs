@@ -1,4 +1,4 @@
-//! Unreadable sectors in a volume.
+//! Unreadable sectors in a volume, and the rows that a start reads.
 
 use mesa_types::{Block, BlockHeader, BlockId, BlockResult, ChainId, Hash, Slot};
 
@@ -6,7 +6,7 @@ use super::derivation::build_empty_receipts;
 use super::row::{ROW_BYTES, ROWS_FILE};
 use super::*;
 use crate::file_system::simulated::SimulatedFileSystem;
-use crate::{BlockLog, StoredBlock};
+use crate::{BlockLog, StoredBlock, StoredSafetyState};
 
 const CHAIN_ID: ChainId = ChainId([7; 32]);
 const BLOCK_COUNT: u64 = 200;
@@ -68,5 +68,32 @@ fn a_volume_with_an_unreadable_block_opens_and_is_repaired() {
             .for_each(|heights| store_heights(&history, heights));
         store_heights(&history, BLOCK_COUNT + 1..BLOCK_COUNT + 2);
         assert_eq!(count_unreadable(), 0, "{name}");
+    }
+}
+
+#[test]
+fn a_log_without_blocks_opens_with_a_bounded_search_of_the_history() {
+    const VOLUME_ROW_COUNT: u64 = 50_000;
+    // Every field is nonzero, so it has the location of a proposal.
+    let logged_row: Row = borsh::from_slice(&[1; ROW_BYTES - 4]).unwrap();
+    for logged_height in [None, Some(5), Some(3 * VOLUME_ROW_COUNT - 5)] {
+        let file_system = SimulatedFileSystem::new(0);
+        let directory = DataDirectory::open(&file_system.get_root().join("data"), CHAIN_ID).unwrap();
+        BlockLog::initialize(&directory).unwrap();
+        for first_height in [0, 1, 2].map(|index| 1 + index * VOLUME_ROW_COUNT) {
+            let encode_row = |height| {
+                let proposal =
+                    if Some(height) == logged_height { logged_row.proposal } else { Default::default() };
+                Row { height, proposal, ..logged_row }.encode()
+            };
+            let rows = Vec::from_iter((first_height..first_height + VOLUME_ROW_COUNT).flat_map(encode_row));
+            let path = directory.get_history_path().join(format!("{first_height:016}"));
+            files::create_directory(&path).unwrap();
+            files::replace_file(&path.join(ROWS_FILE), &rows).unwrap();
+        }
+        let state = BlockLog::open(&directory, 0).unwrap().1.safety_state;
+        assert_eq!(matches!(state, StoredSafetyState::Lost { .. }), logged_height.is_some(), "{state:?}");
+        let byte_count = file_system.get_read_byte_count();
+        assert!(byte_count < 3 << 20, "the start has read {byte_count} bytes, expected under 3 MiB");
     }
 }

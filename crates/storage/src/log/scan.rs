@@ -100,12 +100,13 @@ impl LogScan {
             scan.defects
                 .push((sequence, format!("log segment {sequence} ends before synced offset {length}")));
         }
-        // The watermark can be lost or outdated together with the log's end. Other damage already explains such a row.
-        // A gateway logs no block, so its search would read every row.
-        if scan.find_new_damage().is_none()
-            && !directory.is_owned_by_gateway()?
-            && let Some(height) = find_logged_row_above(directory, scan.max_height)?
-        {
+        // The watermark can be lost or outdated together with the log's end. Other damage explains only a proposal that
+        // precedes that end.
+        let has_new_damage = scan.find_new_damage().is_some();
+        let is_unexplained = |RecordLocation { segment, offset, .. }| {
+            !has_new_damage || Some(Watermark { sequence: segment.sequence, length: offset }) >= end
+        };
+        if let Some(height) = find_logged_row_above(directory, scan.max_height, is_unexplained)? {
             let reason =
                 format!("the log lacks the block at height {height}, which the history has taken from it");
             scan.defects.push((scan.next_sequence, reason));

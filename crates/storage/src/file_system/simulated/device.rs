@@ -36,6 +36,7 @@ pub(super) struct DeviceState {
     pub fault: Option<(DiskFault, u64)>,
     pub capacity_bytes: Option<u64>,
     pub trace: FxHasher,
+    pub read_byte_count: u64,
 }
 
 impl DeviceState {
@@ -235,7 +236,10 @@ impl FileHandle for SimulatedFile {
     fn read_bytes(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         let (inode, offset) = (self.lock_inode(), offset as usize);
         let count = io::Read::read(&mut inode.cached_bytes.get(offset..).unwrap_or_default(), buffer)?;
-        inode.check_readable(offset..offset + count).map(|()| count)
+        inode.check_readable(offset..offset + count)?;
+        drop(inode);
+        self.device.0.lock().read_byte_count += count as u64;
+        Ok(count)
     }
 
     fn read_exact(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {

@@ -58,6 +58,7 @@ impl SimulatedFileSystem {
             fault: None,
             capacity_bytes: None,
             trace: Default::default(),
+            read_byte_count: 0,
         };
         let device = Device(Arc::new(state.into()));
         MOUNTS.write().push((root.clone(), device.clone()));
@@ -77,6 +78,11 @@ impl SimulatedFileSystem {
     /// Sets the size of the file system. Writes beyond it fail with ENOSPC. `None` is unlimited.
     pub fn set_capacity(&self, capacity_bytes: Option<u64>) {
         self.device.0.lock().capacity_bytes = capacity_bytes;
+    }
+
+    /// Returns the number of bytes that reads have returned.
+    pub fn get_read_byte_count(&self) -> u64 {
+        self.device.0.lock().read_byte_count
     }
 
     /// Returns the space that all files take.
