@@ -8,8 +8,8 @@
 
 **Fix.** Rust and Python make up to four attempts, also if `authenticate` is refused. TypeScript turns the refusal of new tokens into a retryable `GatewayError`, as it does for a subscription's termination. A refused request has no effect, so its repetition is safe.
 
-**Cost.** A token that is invalid for another reason fails after four attempts, and in TypeScript as a `GatewayError` after `retryTimeoutMs`.
+**Cost.** A token that is invalid for another reason fails with a retryable error after the retry timeout.
 
 **Tests.** `token_that_expires_in_flight_is_renewed` in Rust and Python, and `a token that expires in flight is renewed`.
 
-**Still open**, found by a model tester of this fix. Three or four consecutive pauses that each outlast a token use up the attempts in Rust and Python, and the call fails with `unauthorized`. Nothing is sent or lost. No fix was tried: the last refusal could become retryable, as in TypeScript, if a client without a key still fails at once. The test is `known_issue_read_fails_if_three_consecutive_tokens_expire_in_flight`.
+**The first fix was incomplete,** as a model tester of it found. Three consecutive pauses that each outlast a token used up the attempts in Rust and Python, and the call failed with `unauthorized`. The refusal of the last attempt's tokens is now retryable, as `timeout` in Rust and `TransportError` in Python, so the call fails over and continues until its retry timeout. A client without a key still gets `unauthorized` at once. The Rust test now has nine expiries. The others are `test_call_outlasts_many_tokens_that_expire_in_flight` and `only_a_client_without_a_key_fails_with_unauthorized`.

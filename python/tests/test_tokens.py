@@ -7,6 +7,7 @@ from typing import Any
 
 import pytest
 from conftest import Cluster, run_cluster
+from test_successors import run_proxy
 
 from mesa_client import Client, ClientOptions, RpcError, SigningKey, Wallet, instructions, is_applied, models
 from mesa_client.access import Authenticator
@@ -202,3 +203,31 @@ async def test_token_that_expires_in_flight_is_renewed(
     monkeypatch.setattr(Socket, "send_request", delay_request)
     async with await client.subscribe(models.AccountsTopic([account])) as subscription:
         await anext(subscription)
+
+
+@pytest.mark.parametrize("refused_method", ["authenticate", "getWallet", "subscribe"])
+async def test_call_outlasts_many_tokens_that_expire_in_flight(cluster: Cluster, refused_method: str) -> None:
+    refusal_count = 0
+
+    def invalidate_request(request: Any) -> None:
+        nonlocal refusal_count
+        if request["method"] == refused_method and refusal_count < 9:
+            refusal_count += 1
+            request["method"] = "unknownMethod"
+
+    def refuse_token(_: str, message: Any) -> None:
+        if "error" in message and message["error"]["data"]["name"] == "method_not_found":
+            message["error"] = {"code": 3004, "message": "it expired", "data": {"name": "unauthorized"}}
+
+    options = ClientOptions(trusts_node=True, retry_timeout=120)
+    async with (
+        run_proxy(cluster.addresses[0]) as proxy,
+        await Client.connect(proxy.address, options) as client,
+    ):
+        with pytest.raises(RpcError, match="unauthorized"):
+            await client.get_wallet(BOB)
+        proxy.alter_request, proxy.alter_message = invalidate_request, refuse_token
+        client.add_access_key(cluster.read_key("bob"))
+        account = (await client.get_wallet(BOB)).value.accounts[0]
+        async with await client.subscribe(models.AccountsTopic([account.id])):
+            assert refusal_count == 9

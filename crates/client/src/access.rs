@@ -9,7 +9,8 @@ use futures_util::FutureExt;
 use mesa_api::limits::{MAX_CALL_TOKENS, MAX_CONNECTION_TOKENS};
 use mesa_api::methods::{Authenticate, GetChallenge, GetWallet};
 use mesa_api::{
-    Challenge, ErrorCode, MAX_TOKEN_LIFETIME_SECONDS, Method, ReadOptions, TokenClaims, read_token_clock,
+    Challenge, ErrorCode, MAX_TOKEN_LIFETIME_SECONDS, Method, ReadOptions, RpcError, TokenClaims,
+    read_token_clock,
 };
 use mesa_crypto::SigningKey;
 use mesa_types::{ChainId, WalletId};
@@ -27,7 +28,8 @@ use crate::{Client, ClientError, Connection, Signer};
 const MAX_KEYRING_KEYS: usize = MAX_CONNECTION_TOKENS / 2;
 /// A longer response is not the error `unauthorized`.
 const MAX_REFUSAL_BYTES: usize = 512;
-/// The attempts of one request. New tokens can expire too, if the node or this process is paused.
+/// The attempts of one request. New tokens can expire too, if the node or this process is paused, so the refusal of the
+/// last ones is retryable.
 const MAX_ATTEMPT_COUNT: usize = 4;
 
 static PROCESS_KEYS: Keyring = Keyring(Mutex::new(Vec::new()));
@@ -195,11 +197,15 @@ pub(crate) struct Authenticator {
     presented_counts: tokio::sync::Mutex<[usize; 2]>,
 }
 
-fn is_unauthorized(text: &str) -> bool {
-    text.len() <= MAX_REFUSAL_BYTES
-        && text.contains(r#""unauthorized""#)
-        && decode_response::<IgnoredAny>(text)
-            .is_err_and(|error| error.get_code() == Some(ErrorCode::Unauthorized))
+/// Returns the error of the response `text` if it is `unauthorized`.
+fn find_refusal(text: &str) -> Option<ClientError> {
+    let is_candidate = text.len() <= MAX_REFUSAL_BYTES && text.contains(r#""unauthorized""#);
+    let error = is_candidate.then(|| decode_response::<IgnoredAny>(text))?.err();
+    error.filter(|error| error.get_code() == Some(ErrorCode::Unauthorized))
+}
+
+fn build_renewal_error(refusal: ClientError) -> ClientError {
+    RpcError::new(ErrorCode::Timeout, format!("the node has repeatedly refused new tokens: {refusal}")).into()
 }
 
 impl Authenticator {
@@ -246,13 +252,19 @@ impl Authenticator {
             let may_repeat = attempt_count < MAX_ATTEMPT_COUNT;
             let (round, key_count) = match self.is_private.load(Ordering::SeqCst) {
                 true => match self.present_tokens(transport, refused_round).boxed().await {
-                    Err(error) if may_repeat && error.get_code() == Some(ErrorCode::Unauthorized) => continue,
+                    Err(error) if error.get_code() == Some(ErrorCode::Unauthorized) => match may_repeat {
+                        true => continue,
+                        false => return Err(build_renewal_error(error)),
+                    },
                     result => result?,
                 },
                 false => (0, 0),
             };
             let text = transport.exchange_messages(method, params).await?;
-            let is_refused = may_repeat && is_unauthorized(&text);
+            let is_refused = match find_refusal(&text) {
+                Some(error) if !may_repeat && key_count > 0 => return Err(build_renewal_error(error)),
+                refusal => may_repeat && refusal.is_some(),
+            };
             // The node may have answered a read between two `authenticate` calls of the first presentation.
             let is_read = method.starts_with("get") || method.starts_with("find");
             if !(is_refused || (is_read && key_count == 0 && self.has_later_keys(MAX_CALL_TOKENS))) {

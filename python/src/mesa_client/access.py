@@ -8,7 +8,7 @@ import time
 from collections.abc import Mapping
 from typing import Any, Protocol, TypeVar
 
-from .errors import InvalidResponseError, RpcError
+from .errors import InvalidResponseError, RpcError, TransportError
 from .keys import SigningKey
 from .models import Challenge, Response
 
@@ -22,6 +22,11 @@ _MAX_CALL_TOKENS = 256
 _MAX_TOKEN_SECONDS = 24 * 3600
 _MAX_ATTEMPT_COUNT = 4
 """The attempts of one call. New tokens can expire too, if the node or this process is paused."""
+
+
+def _build_renewal_error(refusal: RpcError) -> TransportError:
+    """Returns the retryable error for the refusal of the last attempt's tokens."""
+    return TransportError(f"the node has repeatedly refused new tokens: {refusal}")
 
 
 def add_key(keys: dict[str, SigningKey], key: SigningKey) -> bool:
@@ -75,8 +80,10 @@ class Authenticator:
                 if self._is_private:
                     await self._present_tokens(transport, refused_round)
             except RpcError as error:
-                if error.name != "unauthorized" or attempt_count >= _MAX_ATTEMPT_COUNT:
+                if error.name != "unauthorized":
                     raise
+                if attempt_count >= _MAX_ATTEMPT_COUNT:
+                    raise _build_renewal_error(error) from error
                 continue
             refused_round, key_count = self._round, self._presented_count
             try:
@@ -85,6 +92,8 @@ class Authenticator:
                     return result, key_count
             except RpcError as error:
                 is_refused = error.name == "unauthorized" and attempt_count < _MAX_ATTEMPT_COUNT
+                if error.name == "unauthorized" and not is_refused and key_count > 0:
+                    raise _build_renewal_error(error) from error
                 if not (is_refused or is_premature(key_count)):
                     raise
             self._is_private = True

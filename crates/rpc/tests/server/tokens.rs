@@ -351,18 +351,21 @@ async fn start_expiring_proxy(fixture: &Fixture, method: &'static str, expiry_co
 #[tokio::test(flavor = "multi_thread")]
 async fn token_that_expires_in_flight_is_renewed() {
     let fixture = start_fixture(build_private_config()).await;
-    for method in ["authenticate", "getWallet"] {
-        let client = connect_trusting_client(&start_expiring_proxy(&fixture, method, 1).await).await;
+    for (method, expiry_count) in
+        [("authenticate", 1), ("getWallet", 1), ("authenticate", 9), ("getWallet", 9)]
+    {
+        let proxy_address = start_expiring_proxy(&fixture, method, expiry_count).await;
+        let client = connect_trusting_client(&proxy_address).await;
         client.add_access_key(&derive_key(OWNER), None).unwrap();
         assert_eq!(read_wallet_balance(&client, OWNER).await, INITIAL_BALANCE);
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the token expired")]
-async fn known_issue_read_fails_if_three_consecutive_tokens_expire_in_flight() {
+async fn only_a_client_without_a_key_fails_with_unauthorized() {
     let fixture = start_fixture(build_private_config()).await;
-    let client = connect_trusting_client(&start_expiring_proxy(&fixture, "getWallet", 3).await).await;
-    client.add_access_key(&derive_key(OWNER), None).unwrap();
-    assert_eq!(read_wallet_balance(&client, OWNER).await, INITIAL_BALANCE);
+    let client = connect_trusting_client(&fixture.server.address).await;
+    let error =
+        client.read(&GetWallet { wallet: WalletId(OWNER) }, ReadOptions::CONFIRMED).await.unwrap_err();
+    assert_eq!(error.get_code(), Some(mesa_api::ErrorCode::Unauthorized), "{error}");
 }
