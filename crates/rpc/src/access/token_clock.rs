@@ -15,8 +15,11 @@ const MAX_STEADY_DRIFT_MS: u64 = 1000;
 /// refuse the `exp` of every challenge until that date.
 const MAX_BLOCK_LEAD_SECONDS: u64 = MAX_TOKEN_LIFETIME_SECONDS / 2;
 
-#[derive(Default)]
 pub(crate) struct TokenClock {
+    start: Instant,
+    /// The Unix time of `start` in milliseconds, by the system clock when it last agreed with a block, or 0. With the
+    /// monotonic clock, it shows a later step of the system clock without a new block.
+    start_time_ms: AtomicU64,
     /// The seconds by which block times are steadily ahead of the system clock, or 0.
     offset_seconds: AtomicI64,
     /// The time of the latest confirmed block, in Unix seconds. It bounds the present also while block times stand still.
@@ -25,12 +28,29 @@ pub(crate) struct TokenClock {
     first_sample: Mutex<Option<(Instant, i64)>>,
 }
 
+impl Default for TokenClock {
+    fn default() -> Self {
+        Self {
+            start: Instant::now(),
+            start_time_ms: 0.into(),
+            offset_seconds: 0.into(),
+            block_time: 0.into(),
+            first_sample: None.into(),
+        }
+    }
+}
+
 impl TokenClock {
     /// Compares the time of a block that was just confirmed with the system clock.
     pub fn record_block_time(&self, block_time_ms: u64) {
         self.block_time.store(block_time_ms / 1000, Relaxed);
         let system_time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
-        self.record_offset(Instant::now(), (block_time_ms as i64).saturating_sub(system_time_ms as i64));
+        let offset_ms = (block_time_ms as i64).saturating_sub(system_time_ms as i64);
+        if offset_ms.unsigned_abs() <= TOLERATED_OFFSET_MS {
+            let start_time_ms = system_time_ms.saturating_sub(self.start.elapsed().as_millis());
+            self.start_time_ms.store(start_time_ms as u64, Relaxed);
+        }
+        self.record_offset(Instant::now(), offset_ms);
     }
 
     fn record_offset(&self, now: Instant, offset_ms: i64) {
@@ -44,14 +64,31 @@ impl TokenClock {
         }
     }
 
-    /// Returns the earlier and the later of the system clock and the chain's, in Unix seconds. A node that lags steadily
-    /// cannot tell which is right, so only a token that is valid at both grants access.
+    /// Returns the earliest and the latest of the system clock, the chain's and the monotonic one, in Unix seconds. A node
+    /// that lags steadily or was suspended cannot tell which is right, so only a token that is valid at both grants access.
     pub fn read_bounds(&self) -> (u64, u64) {
-        let system_time = read_token_clock();
+        self.compute_bounds(read_token_clock())
+    }
+
+    fn compute_bounds(&self, system_time: u64) -> (u64, u64) {
         let chain_time = system_time.saturating_add_signed(self.offset_seconds.load(Relaxed));
         let block_lead = Some(self.block_time.load(Relaxed).saturating_sub(system_time))
             .filter(|lead| (TOLERATED_OFFSET_MS / 1000 + 1..=MAX_BLOCK_LEAD_SECONDS).contains(lead));
-        (system_time.min(chain_time), chain_time.max(system_time + block_lead.unwrap_or(0)))
+        let monotonic_time = self.read_monotonic_time().filter(|time| {
+            time.abs_diff(system_time) > TOLERATED_OFFSET_MS / 1000
+                && *time <= system_time + MAX_BLOCK_LEAD_SECONDS
+        });
+        let times = [system_time, chain_time, monotonic_time.unwrap_or(system_time)];
+        (
+            times.into_iter().fold(system_time, u64::min),
+            times.into_iter().fold(system_time + block_lead.unwrap_or(0), u64::max),
+        )
+    }
+
+    /// Returns the Unix seconds that the system clock would show without any step since it last agreed with a block.
+    fn read_monotonic_time(&self) -> Option<u64> {
+        let start_time_ms = Some(self.start_time_ms.load(Relaxed)).filter(|time| *time > 0)?;
+        Some((start_time_ms + self.start.elapsed().as_millis() as u64) / 1000)
     }
 
     /// Returns the later bound.
@@ -72,6 +109,24 @@ mod tests {
         assert!(earliest_time < block_time && latest_time == block_time, "{earliest_time} {latest_time}");
         clock.record_block_time((block_time + MAX_BLOCK_LEAD_SECONDS) * 1000);
         assert!(clock.read_time() < block_time);
+    }
+
+    #[test]
+    fn step_of_the_system_clock_after_the_last_block_widens_the_bounds() {
+        let (clock, block_time) = (TokenClock::default(), read_token_clock());
+        let [earlier_time, later_time] = [block_time - 7200, block_time + 7200];
+        assert_eq!(clock.compute_bounds(later_time), (later_time, later_time));
+        clock.record_block_time(block_time * 1000);
+        // The chain has stalled for an hour.
+        let clock =
+            TokenClock { start_time_ms: (clock.start_time_ms.load(Relaxed) + 3_600_000).into(), ..clock };
+        let is_present = |time: u64| time.abs_diff(block_time + 3600) < 600;
+        assert!(
+            matches!(clock.compute_bounds(later_time), (first, last) if is_present(first) && last == later_time)
+        );
+        assert!(
+            matches!(clock.compute_bounds(earlier_time), (first, last) if first == earlier_time && is_present(last))
+        );
     }
 
     #[test]
