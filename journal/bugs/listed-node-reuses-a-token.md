@@ -17,6 +17,8 @@
 **The smallest compatible design** was traced, but not built. A token gets a claim with an ephemeral public key, which 0.4.0 ignores, so a node cannot force a downgrade. A later node accepts such a token only with a signature of that key on each request. A claim alone, such as the node's id, would pass the test below and stop no node that relays the challenge.
 It costs a signature check per read, and changes calls, batches, subscriptions and the gateways' feed in three libraries. A could still repeat the client's own requests, and use the token on every node of 0.4.0.
 
+**Binding the token to a node was tested in its best case, and fails.** In the second test below, a token reaches only the node that gave its challenge, once, on the connection of that challenge. So every claim that a token could have is true there. The listed node relays that exchange, and then reads a balance that the client has not requested. No change to tokens alone fixes this, and the designs that can are a new protocol for every request.
+
 **Wrong guess.** This entry claimed that no fix exists without new configuration. A second reader refuted that with the key exchange.
 
-**Test.** `test_known_issue_listed_node_reuses_a_token_on_another_node` is expected to fail.
+**Tests.** `test_known_issue_listed_node_reuses_a_token_on_another_node` and `test_known_issue_listed_node_sends_its_own_read_with_a_relayed_token` are expected to fail.

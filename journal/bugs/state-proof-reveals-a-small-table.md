@@ -1,26 +1,23 @@
-# `getStateProof` reveals a small market's deposits by trial
+# `getStateProof` revealed a small market's deposits by trial
 
-**Found by** a model tester of gateways. It is open.
+**Found by** a model tester of gateways. It is fixed for state proofs and blocks, and open for set proofs.
 
 **Symptom.** A key without a wallet found the owner and the amount of a market's only deposit in seconds.
 
-**Cause.** The catalog in the answer has the root of each market's seats and orders, and their leaves have no salt. Each table's commitment also has its `length`, so any key reads the number of holds without a guess.
+**Cause.** The catalog in the answer had the root of each market's seats and orders, and their leaves have no salt. Each table's commitment also has its `length`, so any key read the number of holds without a guess.
 
-**Still to try.** None was built, and nothing shows that no fix exists. A model's second reading proposed the first two.
+**Fix.** A client that is no participant gets the proof of a masked state, whose account root is zero and which has no holds, seats, orders or order sequences. Its `getBlock` has the hash of that state. Clients only check the proof's paths, and compare its hash with other validators' `stateHash`, so those of 0.4.0 need no change.
+A confirming validator is asked about another node's height, and only the executor has the wallets' root. So the executor keeps a second tree of masked markets, and the masked commitments of its last 16,384 distinct states by `state_hash`. No rule and no stored format changes.
 
-- Withhold `getStateProof` on private nodes, by a setting or after a release. Signed responses let a client confirm keys, nonces, fees and the catalog by stake. The cost is the wallets of 0.4.0 on such nodes.
-- Zero the roots of seats, orders and holds in both `state` and `getBlock.stateHash`. Released clients compare only those two, so they keep working. The cost is a second hash for each recent height, and old and new validators disagree during an upgrade.
-- Salt the leaves. That changes the state hash, so it needs a rules version, in both executors. `journal/access-control.md` describes the same for accounts.
+**Cost.** About 5 MB per node, and a second Merkle path for each changed market, which was not measured. Older blocks show such a client a zero `stateHash`. A validator of 0.4.0 and a later one contradict each other, so during an upgrade a client needs over 1/3 of the stake in one release among its listed validators, or `--trust-node`.
 
-The first was tried with a proxy that answers `forbidden`. `mesa transfer --trust-node` then fails with "no validator proves the assets and markets", in 0.4.0 and since, because the libraries read the catalog, the fee, keys and nonces only through this method. So a refusal stops every wallet on a private node until its client is rewritten.
+**Rejected.**
 
-The second was then traced through the code, but not built. It can work, and needs all of these:
+- Withholding the method was tried with a proxy that answers `forbidden`. `mesa transfer --trust-node` then fails with "no validator proves the assets and markets", because the libraries read the catalog, the fee, keys and nonces only through it.
+- Omitting the catalog alone does not help. `state` holds the root of all markets, whose other inputs are public.
+- Masking only from rules version 6 would avoid the contradiction, but leave the leak on every chain until its approval.
+- Comparing the records instead of a hash needs no history, but a busy wallet has another nonce on each validator.
 
-- The account table's root must be zero too. It then salts the real `state_hash`, which old blocks and earlier answers have disclosed.
-- Only the executor has the roots of the wallets, assets, policies and trade sequences. It would have to pass them on with each block, and each node would keep the masked hashes of some minutes, because a confirming validator is asked about another node's height. Older blocks would show a zero `stateHash`.
-- Masking from rules version 6 on avoids the disagreement during an upgrade. One remains between a private and a public node in one client's list.
-- `getSetProofs` would still disclose the real roots at each validator change.
+**Still open.** `getSetProofs` has the real commitment of each block that scheduled a set, and so the same guess works for that block. Masking cannot fix it: the preceding set has signed only the real `state_hash`, and the only link from that to `set_hash` is its preimage, which has the markets' root. Refusing the method would leave a wallet unable to learn the validators whose stake it counts. A fix needs salted roots, which is a rules version in both executors, and would not cover earlier changes.
 
-Omitting the catalog alone does not help. `state` holds the root of all markets, whose other inputs are public or can be guessed too.
-
-**Test.** `test_known_issue_state_proof_reveals_the_only_deposit` is expected to fail.
+**Tests.** `state_proof_and_state_hash_depend_on_no_balance_hold_or_order` and `test_state_proof_hides_the_only_deposit_and_validators_confirm_it`. `test_known_issue_set_proof_reveals_the_only_deposit` is expected to fail.

@@ -1,26 +1,22 @@
 """Open bugs of the commands and of access control."""
 
-import base64
+import contextlib
 import json
 import os
-import struct
 import subprocess
-import time
 import urllib.error
 import urllib.request
 from pathlib import Path
 from typing import Any
 
-from blake3 import blake3
 from conftest import PROGRAM, Cluster, run_cluster
 from known_issues import KnownIssueError, known_issue
 from test_faults import BOB_EUR, BOB_USD, INITIAL_BALANCE, TEST_TIMEOUT_SECONDS
 from test_successors import run_proxy
 
-from mesa_client import Client, ClientOptions, SigningKey, Wallet, instructions, is_applied
+from mesa_client import Client, ClientOptions, MesaError
 
 BOB, CAROL = 2, 3
-SEAT_TREE_DEPTH = 16
 PRIVATE_TUNING = ["rpc.access=private"]
 
 
@@ -59,32 +55,6 @@ async def read_bobs_credit(cluster: Cluster) -> int:
     return max(balances) - INITIAL_BALANCE
 
 
-def compute_seats_root(wallet: int, quote_amount: int) -> bytes:
-    """Returns the Merkle root of a market whose only seat has `quote_amount` and no order."""
-    node = blake3(struct.pack("<I4x5Q16x", wallet, 0, 0, quote_amount, 0, 0)).digest()
-    for _ in range(SEAT_TREE_DEPTH):
-        node = blake3(node + bytes(96)).digest()
-    return node
-
-
-@known_issue
-async def test_known_issue_state_proof_reveals_the_only_deposit(tmp_path: Path) -> None:
-    with run_cluster(tmp_path / "mesa-data", 1, "slot_duration_ms=4", tuning=PRIVATE_TUNING) as cluster:
-        address, options = cluster.addresses[0], ClientOptions(trusts_node=True, retry_timeout=120)
-        async with await Client.connect(address, options) as client:
-            bob = await Wallet.open(client, cluster.read_key("bob"))
-            assert is_applied(await bob.execute_instruction(instructions.deposit(0, BOB_USD, 731)))
-        token = SigningKey.generate().sign_token(cluster.chain_id, int(time.time()) + 600)
-        refusal = post_request(address, "getOrders", token, market=0, wallet=BOB)
-        assert refusal["error"]["data"]["name"] == "forbidden"
-        proof = post_request(address, "getStateProof", token, account=0)["result"]["value"]
-    catalog = base64.b64decode(proof["catalog"] or "")
-    candidates = [(wallet, amount) for wallet in range(4) for amount in range(1000)]
-    if seats := [seat for seat in candidates if compute_seats_root(*seat) in catalog]:
-        assert seats == [(BOB, 731)]
-        raise KnownIssueError("a key without a wallet has found the owner and the amount of the deposit")
-
-
 @known_issue
 async def test_known_issue_listed_node_reuses_a_token_on_another_node(tmp_path: Path) -> None:
     tokens: list[str] = []
@@ -113,3 +83,29 @@ async def test_known_issue_listed_node_reuses_a_token_on_another_node(tmp_path: 
         assert int(replayed["result"]["value"]["balance"]) == INITIAL_BALANCE
         raise KnownIssueError("validator 1 has shown a balance for a token that was sent to validator 0")
     assert replayed["error"]["data"]["name"] == "unauthorized"
+
+
+@known_issue
+async def test_known_issue_listed_node_sends_its_own_read_with_a_relayed_token(tmp_path: Path) -> None:
+    """The token is presented only to the node that gave the challenge, so no claim in it can prevent this."""
+    balances: dict[int, int] = {}
+
+    def replace_account(request: Any) -> None:
+        if request["method"] == "getBalance" and not balances:
+            request["params"]["account"] = BOB_USD
+
+    def record_balance(method: str, message: Any) -> None:
+        if method == "getBalance" and "result" in message:
+            balances[message["result"]["value"]["id"]] = int(message["result"]["value"]["balance"])
+
+    with run_cluster(tmp_path / "mesa-data", 1, tuning=PRIVATE_TUNING) as cluster:
+        options = ClientOptions(chain_id=cluster.chain_id, retry_timeout=TEST_TIMEOUT_SECONDS)
+        async with run_proxy(cluster.addresses[0]) as listed_node:
+            listed_node.alter_request, listed_node.alter_message = replace_account, record_balance
+            async with await Client.connect(listed_node.address, options) as client:
+                client.add_access_key(cluster.read_key("bob"))
+                with contextlib.suppress(MesaError):
+                    await client.get_balance(BOB_EUR)
+    if BOB_USD in balances:
+        assert balances[BOB_USD] == INITIAL_BALANCE
+        raise KnownIssueError("the listed node has read a balance that its client did not request")

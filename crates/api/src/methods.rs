@@ -355,7 +355,8 @@ define_read_methods! {
         pub limit: Option<u32>,
     } -> Vec<crate::EncodedHeader>;
 
-    /// Returns the parts of an account proof that hold no balance. They lead to the block's `stateHash`.
+    /// Returns the parts of an account proof that hold no balance. They lead to the block's `stateHash`. A private
+    /// node masks both, except for a participant.
     "getStateProof": GetStateProof {
         /// An account of the wallet to prove. The proof for account 0 has the catalog.
         pub account: AccountId,

@@ -8,6 +8,7 @@ use mesa_ledger::{ExecutionOutput, State, compute_receipts_hash, prefetch_follow
 use mesa_types::block::LATEST_RULES_VERSION;
 use mesa_types::{BlockId, BlockResult, ExecutedBlock};
 
+use crate::masked_states::MaskedStates;
 use crate::prepare::PreparedBlock;
 use crate::schedule::Schedule;
 use crate::tasks::{CostLimitReached, UnmergedReceipts, run_phases};
@@ -35,12 +36,20 @@ pub struct Executor {
     state: State,
     /// The finalized block's result, then one per block that can be rolled back.
     results: VecDeque<BlockResult>,
+    masked_states: Arc<MaskedStates>,
 }
 
 impl Executor {
     /// Starts from `state`, which is the finalized state that `result` commits to.
     pub fn new(state: State, result: BlockResult) -> Self {
-        Self { state, results: VecDeque::from([result]) }
+        let masked_states = Arc::<MaskedStates>::default();
+        masked_states.record_state(result.state_hash, state.get_masked_state());
+        Self { state, results: VecDeque::from([result]), masked_states }
+    }
+
+    /// Returns the masked commitments, which other threads may read while a block executes.
+    pub fn get_masked_states(&self) -> Arc<MaskedStates> {
+        self.masked_states.clone()
     }
 
     /// Returns the state after the tip.
@@ -114,6 +123,7 @@ impl Executor {
             state_hash: self.state.compute_hash(),
             receipts_hash,
         };
+        self.masked_states.record_state(result.state_hash, self.state.get_masked_state());
         self.results.push_back(result);
         let hash_duration = start_time.elapsed() - run_duration;
         let report = ExecutionReport { is_parallel, run_duration, hash_duration };

@@ -6,6 +6,7 @@
 
 mod accesses;
 mod executor;
+mod masked_states;
 mod prepare;
 mod schedule;
 #[cfg(test)]
@@ -15,6 +16,7 @@ mod tasks;
 mod verdict_cache;
 
 pub use executor::{ExecutionReport, Executor};
+pub use masked_states::MaskedStates;
 pub use prepare::{PreparedBlock, SignatureFilter};
 pub use schedule::{Strategy, count_execution_threads};
 pub use verdict_cache::VerdictCache;

@@ -10,6 +10,7 @@ use mesa_node::api::{collect_process_status, request_proof};
 use mesa_node::feed::BlockFeed;
 use mesa_rpc::{Admission, FollowerSocket, Node, PendingStatus, Refusal, Unavailable};
 use mesa_storage::{ChainStore, GenesisSnapshot, ReadLevel};
+use mesa_types::masked_state::MaskedState;
 use mesa_types::state::{AccountProof, ProofQuery};
 use mesa_types::{AccountId, SequenceId, SetProof, TransactionId};
 use parking_lot::Mutex;
@@ -66,6 +67,10 @@ impl Node for GatewayNode {
             self.freshness.check_readable()?;
             request_proof(&self.guard, &self.proof_permits, query).await
         })
+    }
+
+    fn find_masked_state(&self, state_hash: &mesa_types::Hash) -> Option<MaskedState> {
+        self.guard.find_masked_state(state_hash)
     }
 
     fn read_genesis_balance(&self, account: AccountId) -> mesa_storage::Result<Option<u64>> {

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Select, Sender, bounded};
 use mesa_auditor::{Auditor, BlockChecker, GenesisValidators, Table};
-use mesa_executor::{ExecutionReport, Executor, PreparedBlock};
+use mesa_executor::{ExecutionReport, Executor, MaskedStates, PreparedBlock};
 use mesa_ledger::State;
 use mesa_types::state::{AccountProof, ProofQuery};
 use mesa_types::{Block, BlockId, ChainId, ExecutedBlock, Hash, Slot};
@@ -284,6 +284,10 @@ impl Executors {
 
     pub(crate) fn set_audit_observer(&mut self, observe_audit: AuditObserver) {
         self.observe_audit = Some(observe_audit);
+    }
+
+    pub(crate) fn get_masked_states(&self) -> Arc<MaskedStates> {
+        self.primary.lock().get_masked_states()
     }
 
     pub(crate) fn get_checker(&self) -> BlockChecker {

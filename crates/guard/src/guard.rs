@@ -7,8 +7,10 @@ use std::time::Instant;
 
 use crossbeam_channel::{Sender, TrySendError, bounded};
 use mesa_auditor::{Auditor, BlockChecker};
+use mesa_executor::MaskedStates;
+use mesa_types::masked_state::MaskedState;
 use mesa_types::state::{AccountProof, ProofQuery};
-use mesa_types::{Block, BlockId, ChainId, Slot};
+use mesa_types::{Block, BlockId, ChainId, Hash, Slot};
 use parking_lot::Mutex;
 
 use crate::arrival::ArrivalVerifier;
@@ -35,6 +37,7 @@ pub struct Guard {
     divided_slot: Arc<AtomicU64>,
     auditor: Arc<Mutex<Auditor>>,
     checker: BlockChecker,
+    masked_states: Arc<MaskedStates>,
     is_stopping: Arc<AtomicBool>,
     threads: Vec<JoinHandle<()>>,
 }
@@ -52,7 +55,7 @@ impl Guard {
         let checker = executors.get_checker();
         let checker = if config.uses_library_verifier { checker.with_library_verifier() } else { checker };
         let verifier = Verifier::new(chain_id, checker, status.clone());
-        let auditor = executors.auditor.clone();
+        let (auditor, masked_states) = (executors.auditor.clone(), executors.get_masked_states());
         let mut divisions = DivisionSelector::default();
         divisions.record_block(base.result.block_id, auditor.lock().find_governance());
         let engine = Engine::new(
@@ -71,6 +74,7 @@ impl Guard {
             divided_slot: verifier.divided_slot.clone(),
             auditor,
             checker,
+            masked_states,
             is_stopping: is_stopping.clone(),
             threads: Vec::new(),
         };
@@ -137,6 +141,11 @@ impl Guard {
             return Err(CommandError::QueueFull);
         }
         self.send_command(Command::Prove(ProofRequest { query: query.into(), reply: Box::new(reply) }))
+    }
+
+    /// Returns the masked commitment of the recently executed state with `state_hash`.
+    pub fn find_masked_state(&self, state_hash: &Hash) -> Option<MaskedState> {
+        self.masked_states.find_state(state_hash)
     }
 
     /// Returns the checker with which the auditor verifies signatures.

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use mesa_memory::StateSource;
 use mesa_types::catalog::{CATALOG_ACCOUNT, CatalogOpening};
+use mesa_types::masked_state::MaskedState;
 use mesa_types::merkle::compute_list_root;
 use mesa_types::state::{
     Account, AccountListProof, AccountProof, Asset, Global, Hold, MarketDelta, Policy, PolicyProof,
-    ProofQuery, StateCommitment, StateTables, TableDelta, TradeSequence, Wallet,
+    ProofQuery, StateCommitment, StateTables, TableCommitment, TableDelta, TradeSequence, Wallet,
 };
 use mesa_types::{
     AccountId, BlockResult, GenesisValidators, Governance, Hash, MarketId, ScheduledSet, SetOpening,
@@ -88,6 +89,8 @@ pub struct State {
     account_tree: RecordTree,
     asset_tree: RecordTree,
     market_tree: HashedTree,
+    /// The tree of [`MaskedState::markets_root`].
+    masked_market_tree: HashedTree,
     /// Present between `begin_block` and `commit_block`.
     pub(crate) checkpoint: Option<BlockCheckpoint>,
     undo_log: VecDeque<BlockUndo>,
@@ -120,6 +123,7 @@ impl State {
             wallet_tree,
             account_tree,
             market_tree: HashedTree::default(),
+            masked_market_tree: HashedTree::default(),
             checkpoint: None,
             undo_log: VecDeque::new(),
             fault: FaultTrigger::default(),
@@ -158,14 +162,32 @@ impl State {
         self.get_commitment().compute_hash()
     }
 
+    /// Returns the masked commitment as of the last commit.
+    pub fn get_masked_state(&self) -> MaskedState {
+        let accounts = TableCommitment { root: Hash::ZERO, ..self.account_tree.get_commitment() };
+        let markets = self.masked_market_tree.get_commitment();
+        let commitment = self.build_commitment(accounts, TableCommitment::default(), markets);
+        MaskedState { commitment, markets_root: markets.root }
+    }
+
     fn get_commitment(&self) -> StateCommitment {
+        let holds = self.holds.lock().get_commitment();
+        self.build_commitment(self.account_tree.get_commitment(), holds, self.market_tree.get_commitment())
+    }
+
+    fn build_commitment(
+        &self,
+        accounts: TableCommitment,
+        holds: TableCommitment,
+        markets: TableCommitment,
+    ) -> StateCommitment {
         let commitment = StateCommitment {
             global: self.global,
             wallets: self.wallet_tree.get_commitment(),
-            accounts: self.account_tree.get_commitment(),
+            accounts,
             assets: self.asset_tree.get_commitment(),
-            holds: self.holds.lock().get_commitment(),
-            markets: self.market_tree.get_commitment(),
+            holds,
+            markets,
         };
         let trade_sequences = self.trade_sequences.lock().get_commitment();
         extend_commitment(
@@ -389,11 +411,16 @@ impl State {
     }
 
     fn rehash_markets(&mut self, changed: &[u32]) {
-        self.market_tree.update_leaves(self.books.len() as u32, changed, |batch, leaves| {
-            for (index, leaf) in batch.iter().zip(leaves) {
-                *leaf = self.books.get(*index as usize).map_or(Hash::ZERO, |book| book.lock().compute_leaf());
-            }
-        });
+        let update_tree = |tree: &mut HashedTree, compute_leaf: fn(&Book) -> Hash| {
+            tree.update_leaves(self.books.len() as u32, changed, |batch, leaves| {
+                for (index, leaf) in batch.iter().zip(leaves) {
+                    *leaf =
+                        self.books.get(*index as usize).map_or(Hash::ZERO, |book| compute_leaf(&book.lock()));
+                }
+            });
+        };
+        update_tree(&mut self.market_tree, Book::compute_leaf);
+        update_tree(&mut self.masked_market_tree, |book| book.get_opening().to_masked().compute_leaf());
     }
 }
 

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use mesa_api::{ErrorCode, NodeStatus, RpcError};
+use mesa_types::masked_state::MaskedState;
 use mesa_types::state::{AccountProof, ProofQuery};
 use mesa_types::{AccountId, Envelope, PublicKey, SequenceId, Slot, TransactionId, WalletId};
 
@@ -21,6 +22,11 @@ pub trait Node: Send + Sync + 'static {
 
     /// Proves `query` in the state after the last executed block, or returns `None` if its account does not exist there.
     fn prove_account(&self, query: ProofQuery) -> BoxFuture<'_, Result<Option<AccountProof>, Unavailable>>;
+
+    /// Returns the masked commitment of the recently executed state with `state_hash`.
+    fn find_masked_state(&self, _state_hash: &mesa_types::Hash) -> Option<MaskedState> {
+        None
+    }
 
     /// Reads the balance of `account` in the genesis state, or `None` if it is not in it. This may read the disk.
     fn read_genesis_balance(&self, account: AccountId) -> mesa_storage::Result<Option<u64>>;

@@ -151,7 +151,7 @@ async fn prove_query(
     Ok((Context { slot: block.header.slot, height, commitment }, proof, block))
 }
 
-fn encode_state(state: &StateCommitment) -> Base64 {
+pub(crate) fn encode_state(state: &StateCommitment) -> Base64 {
     let tables = [state.wallets, state.accounts, state.assets, state.holds, state.markets];
     Base64([bytemuck::bytes_of(&state.global), bytemuck::cast_slice(&tables)].concat().into())
 }

@@ -14,6 +14,7 @@ pub mod governance;
 pub mod ids;
 pub mod instruction;
 pub mod limits;
+pub mod masked_state;
 pub mod merkle;
 mod policy;
 pub mod predecessor;

@@ -8,6 +8,7 @@ use mesa_api::{DiskStatus, NodeStatus};
 use mesa_node::api::request_proof;
 use mesa_rpc::{Admission, Node, PendingStatus, Refusal, Unavailable};
 use mesa_storage::{ChainStore, DiskSpace, GenesisSnapshot, ReadLevel};
+use mesa_types::masked_state::MaskedState;
 use mesa_types::state::{AccountProof, ProofQuery};
 use mesa_types::{AccountId, ChainId, SequenceId, SetProof, Slot, TransactionId, ValidatorId};
 use tokio::sync::Semaphore;
@@ -90,6 +91,10 @@ impl Node for ValidatorNode {
             self.health.check_writable(self.get_confirmed_slot())?;
             request_proof(&self.execution.guard, &self.proof_permits, query).await
         })
+    }
+
+    fn find_masked_state(&self, state_hash: &mesa_types::Hash) -> Option<MaskedState> {
+        self.execution.guard.find_masked_state(state_hash)
     }
 
     fn read_genesis_balance(&self, account: AccountId) -> mesa_storage::Result<Option<u64>> {

@@ -3,9 +3,10 @@
 //! A method without a rule is not served, and a read or a topic without one does not compile.
 
 use mesa_api::methods::*;
-use mesa_api::{BlockSummary, Topic, TransactionStatus, Update};
-use mesa_types::{Hash, WalletId};
+use mesa_api::{Topic, TransactionStatus, Update};
+use mesa_types::WalletId;
 
+use super::masked_proof::{mask_block_hashes, mask_state_proof};
 use super::viewer::{Viewer, require_access};
 use super::{Audience, build_forbidden_error};
 use crate::backend::{Backend, RpcResult};
@@ -63,7 +64,8 @@ define_rules! {
     // A proof holds neighboring records, or hashes from which a payer can find its payee's balance by trial.
     Participants: GetRawBlocks, GetAccountProof, GetAccountListProof, GetReceiptProof;
     TokenHolders:
-        GetNonces, FindWallets, GetStateProof,
+        GetNonces, FindWallets,
+        GetStateProof { output: |viewer, proof| mask_state_proof(viewer.node, proof); },
         GetBalance { request: |viewer, request| viewer.check_account(request.account); },
         GetGenesisBalance { request: |viewer, request| viewer.check_account(request.account); },
         GetHolds { request: |viewer, request| viewer.check_account(request.account); },
@@ -132,8 +134,8 @@ define_rules! {
         },
         SubmitAndWait { output: |viewer, results| Submit::restrict_output(results, viewer); },
         GetBlock {
-            output: |_, block| {
-                hide_result_hashes(block);
+            output: |viewer, block| {
+                mask_block_hashes(viewer.node, block);
                 Ok(())
             };
         };
@@ -146,11 +148,6 @@ fn check_guardian(viewer: &Viewer<'_>, guardian: Option<WalletId>) -> RpcResult<
 
 fn restrict_status(viewer: &Viewer<'_>, status: &mut TransactionStatus) -> RpcResult<()> {
     if let TransactionStatus::Executed(record) = status { viewer.restrict_record(record) } else { Ok(()) }
-}
-
-/// The sender of a block's only payment knows all that these cover, except for two balances.
-fn hide_result_hashes(block: &mut BlockSummary) {
-    (block.receipts_hash, block.result_hash) = (Hash::ZERO, Hash::ZERO);
 }
 
 /// Fails unless `client` may now follow `topic`.
@@ -197,7 +194,7 @@ pub(crate) fn restrict_update(
                 }
             }
             Update::Trades { trades } => trades.iter_mut().for_each(|trade| viewer.restrict_trade(trade)),
-            Update::Block(block) => hide_result_hashes(block),
+            Update::Block(block) => mask_block_hashes(viewer.node, block),
             Update::Slot
             | Update::BookSnapshot(_)
             | Update::BookDelta { .. }

@@ -5,6 +5,7 @@ use mesa_storage::StateView;
 use mesa_types::{AccountId, Instruction, Transaction, TransactionId, WalletId};
 
 use super::{Credentials, build_forbidden_error};
+use crate::Node;
 use crate::backend::RpcResult;
 
 const OWNERS: &str = "its owner, a guardian or a participant";
@@ -13,6 +14,7 @@ const OWNERS: &str = "its owner, a guardian or a participant";
 pub(crate) struct Viewer<'a> {
     credentials: &'a Credentials,
     state: StateView<'a>,
+    pub(super) node: &'a dyn Node,
 }
 
 pub(super) fn require_access(
@@ -24,8 +26,8 @@ pub(super) fn require_access(
 }
 
 impl<'a> Viewer<'a> {
-    pub(super) fn new(credentials: &'a Credentials, state: StateView<'a>) -> Self {
-        Self { credentials, state }
+    pub(super) fn new(credentials: &'a Credentials, state: StateView<'a>, node: &'a dyn Node) -> Self {
+        Self { credentials, state, node }
     }
 
     /// A trade key does not count, because a guardian may give that to a trading firm.

@@ -536,3 +536,44 @@ async fn lookup_with_a_wrong_key_does_not_name_the_sender() {
         assert!(!response.to_string().contains(&format!("wallet {OWNER}")), "{response}");
     }
 }
+
+/// Returns the state proofs of the owner and of the catalog that `wallet` gets after `count` orders and holds of the
+/// owner, whose amounts depend on `count` too.
+async fn read_state_proofs(count: u64, wallet: u32) -> Vec<Value> {
+    let fixture = start_fixture(build_private_config()).await;
+    fixture.chain.controls.lock().rules_version = Some(5);
+    let Instruction::Transfer { leg, reference } = build_transfer(OWNER, count) else { unreachable!() };
+    let trade_key = derive_key(77).get_public_key();
+    let mut instructions = vec![build_guardians(&[GUARDIAN]), Instruction::GrantTradeKey { key: trade_key }];
+    for index in 0..count {
+        let hold = Instruction::PlaceHold { leg, reference: reference.clone(), expiry_slot: Slot(100_000) };
+        instructions.extend([hold, build_order(1 + index, Side::Sell, 10, count)]);
+    }
+    // Nonces are visible.
+    instructions.resize(8, build_transfer(OWNER, count));
+    let entries = (0..).zip(instructions).map(|(nonce, item)| fixture.sign_instruction(OWNER, nonce, item));
+    fixture.chain.confirm_block(&Vec::from_iter(entries));
+
+    let (mut socket, mut proofs) = (open_socket_as(&fixture, Some(wallet)).await, Vec::new());
+    let block = call_method(&mut socket, "getBlock", json!({"commitment": "confirmed"})).await;
+    for account in [leg.from, AccountId(0)] {
+        let params = json!({"account": account, "commitment": "confirmed"});
+        let proof = call_method(&mut socket, "getStateProof", params).await["result"]["value"].take();
+        let mesa_api::encoding::Base64(state) = serde_json::from_value(proof["state"].clone()).unwrap();
+        assert_eq!(block["result"]["value"]["stateHash"], json!(Hash::digest(&[b"mesa-state", &state])));
+        proofs.push(proof);
+    }
+    let options = ClientOptions { trusts_node: true, ..build_options() };
+    let client = Client::connect(&[&fixture.server.address], options).await.unwrap();
+    client.add_access_key(&derive_key(wallet), None).unwrap();
+    let info = client.get_verified_wallet(WalletId(OWNER)).await.unwrap();
+    assert!(info.policy.is_some() && info.is_trade_key_granted, "{info:?}");
+    assert_eq!(client.get_verified_catalog(ReadOptions::CONFIRMED).await.unwrap().value.markets.len(), 1);
+    proofs
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn state_proof_and_state_hash_depend_on_no_balance_hold_or_order() {
+    assert_eq!(read_state_proofs(1, UNRELATED_WALLET).await, read_state_proofs(2, UNRELATED_WALLET).await);
+    assert_ne!(read_state_proofs(1, PARTICIPANT).await, read_state_proofs(2, PARTICIPANT).await);
+}

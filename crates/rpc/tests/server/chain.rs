@@ -8,12 +8,13 @@ use futures_util::future::BoxFuture;
 use mesa_api::NodeStatus;
 use mesa_auditor::Auditor;
 use mesa_crypto::{Committee, SigningKey, ValidatorKeys};
-use mesa_executor::{Executor, PreparedBlock, Strategy};
+use mesa_executor::{Executor, MaskedStates, PreparedBlock, Strategy};
 use mesa_rpc::{Admission, Node, PendingStatus, Refusal, RpcConfig, RpcServer, Unavailable};
 use mesa_served_check::{Feed, Mismatch, Reference};
 use mesa_storage::{
     BlockLog, ChainStore, DataDirectory, ReadLevel, Snapshot, SnapshotHeader, StoreConfig, StoreHooks,
 };
+use mesa_types::masked_state::MaskedState;
 use mesa_types::state::{
     Account, AccountProof, Asset, Global, Market, MarketTables, ProofQuery, Seat, StateTables, Wallet,
 };
@@ -71,6 +72,7 @@ pub struct TestChain {
     /// The answers that were refused. A test that expects some takes them.
     pub mismatches: Arc<Mutex<Vec<Mismatch>>>,
     executor: Mutex<Executor>,
+    masked_states: Arc<MaskedStates>,
     pub auditor: Mutex<Auditor>,
     pub feed: Arc<Feed>,
     genesis_account_count: u32,
@@ -250,6 +252,7 @@ impl TestChain {
             controls: Mutex::default(),
             pending: Mutex::default(),
             servers: Mutex::default(),
+            masked_states: executor.get_masked_states(),
             executor: executor.into(),
             auditor: auditor.into(),
             feed: Feed::from_reference(reference.clone(), false),
@@ -492,6 +495,10 @@ impl Node for TestChain {
         let proof = executor.as_state().prove_account(query, *executor.get_tip());
         executor.roll_back_to(confirmed_id);
         Box::pin(async { Ok(proof) })
+    }
+
+    fn find_masked_state(&self, state_hash: &mesa_types::Hash) -> Option<MaskedState> {
+        self.masked_states.find_state(state_hash)
     }
 
     fn read_genesis_balance(&self, account: AccountId) -> mesa_storage::Result<Option<u64>> {
