@@ -138,7 +138,23 @@ fn decode_instruction(transaction: &SignedTransaction) -> anyhow::Result<Instruc
     Ok(Transaction::decode(&transaction.bytes)?.body.instruction)
 }
 
+/// Whether a transaction with `id` and `nonce` can repeat `earlier`. An earlier draft that is submitted again does not.
+fn can_repeat(earlier: &SignedTransaction, id: Option<TransactionId>, nonce: u64) -> bool {
+    id != Some(earlier.id) && nonce >= earlier.envelope.nonce
+}
+
 impl JournalState {
+    /// Returns the last attempt that may have applied and that repeats `earlier`.
+    pub(super) fn find_repetition(&self, earlier: &SignedTransaction) -> anyhow::Result<Option<&Attempt>> {
+        let instruction = decode_instruction(earlier)?;
+        let mut repetitions = self.list_instructions(|attempt, later| {
+            attempt.may_have_applied()
+                && can_repeat(earlier, Some(attempt.transaction.id), attempt.transaction.envelope.nonce)
+                && is_repetition(&instruction, later)
+        })?;
+        Ok(repetitions.pop().map(|(attempt, _)| attempt))
+    }
+
     /// Lists the attempts that have `instruction`, whose generated fields are cleared.
     pub(super) fn list_equal_attempts(&self, instruction: &Instruction) -> anyhow::Result<Vec<&Attempt>> {
         let equal =
@@ -381,31 +397,19 @@ impl StateDirectory {
         repetition: &JournalState,
         execution_slot: Option<Slot>,
     ) {
-        for (path, earlier) in self.list_pending_commands(wallet) {
-            let (id, Envelope { nonce, expiry_slot, .. }) =
-                (earlier.transaction.id, earlier.transaction.envelope);
-            let attempts = decode_instruction(&earlier.transaction).and_then(|instruction| {
-                repetition.list_instructions(|_, later| is_repetition(&instruction, later))
-            });
-            let attempts = attempts.unwrap_or_default().into_iter().map(|(attempt, _)| attempt);
-            let is_later = |later: &&Attempt| {
-                // An earlier draft that is submitted again is no repetition.
-                later.may_have_applied()
-                    && later.transaction.id != id
-                    && later.transaction.envelope.nonce >= nonce
-            };
-            let Some(later) = attempts.rev().find(is_later) else { continue };
+        let repeated = self.remove_cancelled(wallet, |earlier| repetition.find_repetition(earlier).ok()?);
+        for (path, earlier, later) in repeated {
+            let Envelope { nonce, expiry_slot, .. } = earlier.envelope;
             let slot = match later.ending {
                 Some(FinalOutcome::Applied { slot }) if later.earlier_chain_id.is_none() => Some(slot),
                 _ => execution_slot,
             };
             let is_repeated = match slot {
-                _ if !earlier.may_have_applied() => true,
                 // Concurrent equal commands are distinct payments.
                 Some(slot) if later.transaction.envelope.nonce == nonce => expiry_slot <= slot,
                 Some(_) => {
-                    later.transaction.envelope.get_sequence() == earlier.transaction.envelope.get_sequence()
-                        && self.prove_unapplied(client, &earlier.transaction).await.is_ok()
+                    later.transaction.envelope.get_sequence() == earlier.envelope.get_sequence()
+                        && self.prove_unapplied(client, &earlier).await.is_ok()
                 }
                 None => false,
             };
@@ -415,23 +419,36 @@ impl StateDirectory {
         }
     }
 
-    /// Removes the journal of each command that is proven not to have applied and that `body` repeats. If `body` becomes a
-    /// draft, another machine may submit it, and resolving that journal would then permit one more payment.
-    pub(super) fn remove_cancelled(
+    /// Of the pending commands for which `find_repetition` has a result, removes the journal of each that is recorded as
+    /// unapplied, and returns the others with that result.
+    fn remove_cancelled<T>(
         &self,
-        body: &TransactionBody,
-        own_id: Option<TransactionId>,
-    ) -> anyhow::Result<()> {
-        for (path, earlier) in self.list_pending_commands(body.envelope.wallet) {
-            if !earlier.may_have_applied()
-                && earlier.transaction.envelope.nonce <= body.envelope.nonce
-                && Some(earlier.transaction.id) != own_id
-                && is_repetition(&decode_instruction(&earlier.transaction)?, &body.instruction)
-            {
+        wallet: WalletId,
+        find_repetition: impl Fn(&SignedTransaction) -> Option<T>,
+    ) -> Vec<(PathBuf, SignedTransaction, T)> {
+        let mut remaining = Vec::new();
+        for (path, earlier) in self.list_pending_commands(wallet) {
+            let Some(repetition) = find_repetition(&earlier.transaction) else { continue };
+            if earlier.may_have_applied() {
+                remaining.push((path, earlier.transaction, repetition));
+            } else {
                 mesa_files::remove_durably(&path).ok();
             }
         }
-        Ok(())
+        remaining
+    }
+
+    /// Removes the journal of each command that is proven not to have applied and that `body` repeats. If `body` becomes a
+    /// draft, another machine may submit it, and resolving that journal would then permit one more payment.
+    pub(super) fn remove_cancelled_before_signing(
+        &self,
+        body: &TransactionBody,
+        own_id: Option<TransactionId>,
+    ) {
+        self.remove_cancelled(body.envelope.wallet, |earlier| {
+            let is_equal = is_repetition(&decode_instruction(earlier).ok()?, &body.instruction);
+            (is_equal && can_repeat(earlier, own_id, body.envelope.nonce)).then_some(())
+        });
     }
 
     /// Refuses `body` if a command that is running, or is just ending, has its instruction with another nonce. With one

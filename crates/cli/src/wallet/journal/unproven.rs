@@ -62,7 +62,8 @@ impl StateDirectory {
         // A concurrent command may have reopened a journal before the listing above.
         self.check_repetition(client, wallet, &body.instruction, own_id, Some(nonce)).await?;
         self.check_running(body)?;
-        self.remove_cancelled(body, own_id)
+        self.remove_cancelled_before_signing(body, own_id);
+        Ok(())
     }
 
     /// Fails unless a proof shows that `transaction` failed or that another transaction consumed its nonce.
