@@ -28,15 +28,18 @@ impl Client {
         Ok(global)
     }
 
+    /// Returns the number of whole slots in `duration`.
+    pub(crate) fn count_slots(&self, duration: Duration) -> u64 {
+        duration.as_millis() as u64 / self.get_genesis().genesis.slot_duration_ms
+    }
+
     /// Returns the slots that the chain can be at, and the age of the proof that shows them.
     fn find_slot_range(&self) -> Option<(RangeInclusive<Slot>, Duration)> {
         let (time, Slot(slot)) = (*self.get_known_sets().proven_slot.lock())?;
-        let count_slots =
-            |duration: Duration| duration.as_millis() as u64 / self.get_genesis().genesis.slot_duration_ms;
-        let expected = slot.saturating_add(count_slots(time.elapsed()));
+        let expected = slot.saturating_add(self.count_slots(time.elapsed()));
         let (first, last) = (
-            expected.saturating_sub(count_slots(LAG_TOLERANCE)),
-            expected.saturating_add(count_slots(SLOT_TOLERANCE)),
+            expected.saturating_sub(self.count_slots(LAG_TOLERANCE)),
+            expected.saturating_add(self.count_slots(SLOT_TOLERANCE)),
         );
         Some((Slot(first)..=Slot(last), time.elapsed()))
     }

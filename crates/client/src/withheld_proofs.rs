@@ -142,8 +142,7 @@ impl Client {
         let has_changed = &AtomicBool::new(false);
         let mut result = self.confirm_balance(account, ready(&response), None, has_changed).await;
         // The chain has advanced by one such attempt, and the next one needs as long to reach the nodes.
-        let slot_count =
-            2 + 2 * start_time.elapsed().as_millis() as u64 / self.get_genesis().genesis.slot_duration_ms;
+        let slot_count = 2 + self.count_slots(2 * start_time.elapsed());
         for _ in 0..MAX_SIMULTANEOUS_ATTEMPTS {
             if result.is_ok() || !has_changed.swap(false, Ordering::Relaxed) {
                 break;

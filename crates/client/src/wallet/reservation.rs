@@ -43,7 +43,7 @@ impl Client {
     /// If the history of the last minute is incomplete, this waits until any reservation in the missing part has expired.
     pub async fn wait_until_unreserved(&self, wallet: WalletId) -> Result<Response<WalletInfo>, ClientError> {
         // A block takes at least one slot. The factor covers the error of an estimated expiry slot.
-        let block_count = 2 * BATCH_LIFETIME.as_millis() as u64 / self.get_genesis().genesis.slot_duration_ms;
+        let block_count = self.count_slots(2 * BATCH_LIFETIME);
         // No reservation in these blocks is in force, and none comes into force again.
         let mut checked_heights = 0..0;
         let mut history_client = self.clone();
