@@ -8,9 +8,17 @@
 | A killed transfer was cancelled by the next command, and repeated as a draft that a bank submitted. `resolve` then said `superseded`, which permits paying again | Only a submission removed the journal that it repeats | The check before any signature removes it | `cancelled_transfer_is_not_resolved_after_a_draft_of_its_repetition` |
 | `resolve` said `applied` for an order whose nonce an order with another `--id` had taken, and for a hold's extension whose nonce a shorter one had taken | One comparison served two purposes. Ignoring a field is safe for refusing a command, but not for reporting it as applied | Two chosen order ids must be equal, and a pure extension must not end earlier | `an_order_or_an_extension_with_other_terms_is_no_repetition` |
 
-**Open.** Only a command appends `repeated`, so a payout's equal row that takes a refused transfer's nonce still leaves it `superseded`. No fix was tried. `remove_repeated` could remove that unproven journal once the row has applied. The test is `known_issue_refused_transfer_is_superseded_by_the_equal_row_of_a_payout`.
-
 A new hold, or an extension with `--add`, still counts as repeated whatever its expiry. A repetition through a lagging node can have a slightly lower expiry slot, and `superseded` would then reserve the funds twice.
 
 A model tester found that the manual promised `applied` after any repetition of a refused payment. A repetition that reports a proven outcome, or takes a later nonce, removes the first journal, so `resolve` fails without a status. Only the manual and that error were corrected.
-A payout's equal row that takes a refused transfer's nonce is no repetition of that command, so `resolve` reports the transfer as superseded. The manual requires resolving it before paying in another way.
+
+## A payout's equal row
+
+After a payout had paid a row equal to a refused transfer, `resolve ID --cancel` said `superseded`, which permits paying again. Only a command compared its instruction with the unproven journals. The same happened if the row had a later nonce.
+
+`resolve ID` now compares an unproven transaction with the wallet's payout journals, whether running, interrupted or ended. An equal row with its nonce appends `repeated`, so the result is `applied`. With a later nonce, the command fails and names the payout, unless the transaction itself has applied.
+
+- **Rejected.** Removing the unproven journal at the end of the payout, in `remove_repeated`. A payout that is killed, or whose rerun fails its checks, never gets there.
+- **Cost.** `resolve ID` of an unproven transaction reads every payout journal of the wallet on that chain.
+- **Scope.** The row must be in the same state directory and on the same chain. If a proven transaction of this state directory has taken the nonce, the unproven journal is gone, and `resolve` fails without a status, as before.
+- **Tests.** `refused_transfer_resolves_as_the_equal_row_of_a_payout_with_its_nonce`, `refused_transfer_resolves_as_the_equal_row_of_an_interrupted_payout` and `refused_transfer_names_the_payout_whose_equal_row_has_a_later_nonce`.

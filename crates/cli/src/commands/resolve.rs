@@ -226,6 +226,7 @@ pub fn run_command(
         let mut cosigned_result = Ok(());
         for directory in state.predecessors.iter().chain([state]) {
             if let Some(id) = id {
+                directory.check_payout_rows(sender.get_client(), wallet.get_id(), id).await?;
                 directory.reopen_unproven(wallet.get_id(), id)?;
             }
             let (lock, mut journals) = directory.open_interrupted(wallet.get_id())?;

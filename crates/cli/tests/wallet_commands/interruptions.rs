@@ -525,22 +525,62 @@ fn refused_transfer_resolves_as_its_repetition() {
     }
 }
 
-#[test]
-#[should_panic(expected = "resolve permits a second payment")]
-fn known_issue_refused_transfer_is_superseded_by_the_equal_row_of_a_payout() {
-    let shell = Shell::start(1);
+/// Lets a validator refuse a transfer of a new wallet, funds that wallet, and returns the command that cancels it.
+fn refuse_transfer(shell: &Shell) -> String {
     shell.run_text("keygen dave.json");
     shell.run_text("wallet open --key alice --new-key dave.json");
     let transfer = "transfer --key dave.json --to bob --amount 5 --reference INV-1 --output json";
     let report: Value =
         serde_json::from_slice(&shell.build_command(transfer).output().unwrap().stdout).unwrap();
+    assert_eq!(report["status"], "refused");
     shell.run_text("transfer --key alice --to dave.json --amount 20");
+    format!("resolve {} --key dave.json --cancel", report["id"].as_str().unwrap())
+}
+
+#[test]
+fn refused_transfer_resolves_as_the_equal_row_of_a_payout_with_its_nonce() {
+    for (rows, expected) in [
+        ("2,5,USD,INV-1", "applied"),
+        ("3,1,USD,A\n2,5,USD,INV-1", "applied"),
+        ("2,6,USD,INV-1", "superseded"),
+    ] {
+        let shell = Shell::start(1);
+        let resolve = refuse_transfer(&shell);
+        shell.write_file("rows.csv", format!("wallet,amount,asset,reference\n{rows}\n"));
+        shell.run_text("payout rows.csv --key dave.json");
+        assert_eq!(shell.run_json(&resolve)[0]["status"], expected, "{rows}");
+    }
+}
+
+#[test]
+fn refused_transfer_names_the_payout_whose_equal_row_has_a_later_nonce() {
+    let shell = Shell::start(1);
+    let resolve = refuse_transfer(&shell);
+    shell.run_text("transfer --key dave.json --to carol --amount 1 --state-dir other");
     shell.write_file("rows.csv", "wallet,amount,asset,reference\n2,5,USD,INV-1\n");
-    shell.run_text("payout rows.csv --key dave.json");
-    let resolve =
-        format!("resolve {} --key dave.json --cancel --output json", report["id"].as_str().unwrap());
-    let output = String::from_utf8(shell.build_command(&resolve).output().unwrap().stdout).unwrap();
-    assert!(!output.contains("superseded"), "resolve permits a second payment: {output}");
+    shell.run_text("payout rows.csv --key dave.json --id wages");
+    for _ in 0..2 {
+        shell.assert_failure(&resolve, "do not pay again, and go by the result of payout wages");
+    }
+    assert_eq!(shell.run_json("resolve --key dave.json"), json!([]));
+}
+
+#[test]
+fn refused_transfer_resolves_as_the_equal_row_of_an_interrupted_payout() {
+    let shell = Shell::start(1);
+    let resolve = refuse_transfer(&shell);
+    shell.write_file("rows.csv", "wallet,amount,asset,reference\n2,5,USD,INV-1\n");
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    proxy.set_faults(Faults { dropped_method: Some("getReceiptProof"), ..Faults::default() });
+    let initial_balance = shell.read_balance("bob", "USD");
+    let payout = format!("payout rows.csv --key dave.json --pay-again --rpc {}", proxy.address);
+    let mut child = shell.build_command(&payout).spawn().unwrap();
+    while shell.read_balance("bob", "USD") == initial_balance {
+        assert_eq!(child.try_wait().unwrap(), None);
+    }
+    child.kill().unwrap();
+    child.wait().unwrap();
+    assert_eq!(shell.run_json(&resolve)[0]["status"], "applied");
 }
 
 #[test]
