@@ -20,6 +20,8 @@
 | --- | --- | --- | --- |
 | `resolve` reported a settlement that a payout had skipped, and never the row in flight | A journal counted as cosigned if its first transaction had another sender | Only a command's journal does | `resolve_reports_the_row_of_a_payout_that_skipped_the_settlement_of_another_sender` |
 | `resolve --cancel` cancelled nothing beside a cosigned settlement, and its advice sent the wallet's own transfer | The refusal ended the loop, even if the settlement had applied | An executed one is reported. Any error of a cosigned one follows the other reports, and its advice names the id | `cosigned_settlement_prevents_no_cancellation_of_an_own_transaction` |
+| `resolve --cancel` printed `applied` for the repetition of an expired settlement, and then exited with 1 | It looked only for each transaction's own receipt, which the replaced one lacks | It proves the receipt of the nonce, so it also reports a superseded settlement. If a private node withholds that receipt, it fails as before, and `resolve ID` ends the journal | `cancelling_cosigner_gets_one_report_of_an_expired_settlement_and_its_applied_repetition` |
+| `resolve --cancel` named only the last of two unsent settlements | Each error replaced the preceding one | It prints all | `cancelling_cosigner_learns_of_each_unsent_settlement_and_of_each_void_one` |
 | A sponsor's `resolve` removed the journal of a transfer, whose sender then paid again | Every signature selected a journal | A sponsor must name the id, except for a settlement, in which it may also pay a leg | `sponsor_resolves_only_a_transfer_that_it_names` |
 | `settle sign` failed with `HOME=/dev/null` | A path through a file was an error | It has no journal, like a missing one | `signer_needs_no_directory_at_its_state_path` |
 

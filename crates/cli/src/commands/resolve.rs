@@ -8,7 +8,7 @@ use mesa_api::{Commitment, ReadOptions, Receipt, Response};
 use mesa_client::{Outcome, Resolution, SignedTransaction};
 use mesa_types::{ChainId, Slot, TransactionId};
 
-use crate::output::OutputFormat;
+use crate::output::{OutputFormat, print_diagnostic};
 use crate::payout::duplicates::select_action;
 use crate::wallet::execution_report::get_receipt_status;
 use crate::wallet::format::{describe_failed_payments, format_name};
@@ -163,10 +163,14 @@ async fn resolve_cosigned(
 ) -> anyhow::Result<Report> {
     let (client, id, wallet) = (sender.get_client(), transaction.id, transaction.envelope.wallet);
     if action == Action::Cancel {
-        let proven = client.get_verified_receipt(id, sender.commitment.into()).await.with_context(|| {
+        let proven =
+            client.get_verified_nonce_receipt(wallet, transaction.envelope.nonce, sender.commitment.into());
+        let proven = proven.await.with_context(|| {
             format!("only wallet {wallet} can cancel transaction {id}; `mesa resolve {id}` sends it again")
         })?;
-        return Ok(Report::new((id, Some(Resolution::Executed(proven)))));
+        let build_resolution =
+            if proven.value.id == id { Resolution::Executed } else { Resolution::Superseded };
+        return Ok(Report::new((id, Some(build_resolution(proven)))));
     }
     let mut tracker = client.track_transactions(std::slice::from_ref(transaction), true);
     tracker.wait_for_outcomes(sender.commitment).await?;
@@ -214,6 +218,13 @@ fn select_journals(journals: Vec<Journal>, id: TransactionId) -> Vec<Journal> {
     selected
 }
 
+/// Returns the last of `errors`, and prints the others.
+fn report_errors(mut errors: Vec<anyhow::Error>) -> anyhow::Result<()> {
+    let Some(last_error) = errors.pop() else { return Ok(()) };
+    errors.iter().for_each(|error| print_diagnostic(format_args!("error: {error:#}")));
+    Err(last_error)
+}
+
 pub fn run_command(
     Arguments { id, cancel, signer, network }: Arguments,
     output: OutputFormat,
@@ -223,7 +234,7 @@ pub fn run_command(
         let (Sender { wallet, state, commitment, .. }, mut reports) = (&sender, Vec::<Report>::new());
         let action = if cancel { Action::Cancel } else { Action::Resend };
         let (mut locks, mut resolved_journals) = (Vec::new(), Vec::<Journal>::new());
-        let mut cosigned_result = Ok(());
+        let mut errors = Vec::new();
         for directory in state.predecessors.iter().chain([state]) {
             if let Some(id) = id {
                 directory.check_payout_rows(sender.get_client(), wallet.get_id(), id).await?;
@@ -263,8 +274,7 @@ pub fn run_command(
                         Ok(report) => reports.push(report),
                         // The wallet's own transactions do not depend on it.
                         Err(error) => {
-                            cosigned_result =
-                                Err(error.context(format!("{path} is unresolved; do not pay again")));
+                            errors.push(error.context(format!("{path} is unresolved; do not pay again")));
                             continue;
                         }
                     }
@@ -300,8 +310,8 @@ pub fn run_command(
                 resolved_journals.push(journal);
             }
         }
-        if resolved_journals.is_empty() && cosigned_result.is_err() {
-            return cosigned_result;
+        if resolved_journals.is_empty() && !errors.is_empty() {
+            return report_errors(errors);
         }
         if let Some(id) = id.filter(|_| reports.is_empty()) {
             reports.push(resolve_unjournaled(&sender, id, action).await?);
@@ -321,6 +331,6 @@ pub fn run_command(
             lines => lines.join("\n"),
         })?;
         resolved_journals.into_iter().for_each(|journal| journal.mark_reported(state));
-        cosigned_result
+        report_errors(errors)
     })
 }

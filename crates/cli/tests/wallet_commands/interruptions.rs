@@ -409,11 +409,11 @@ fn cosigner_resolves_an_interrupted_settlement() {
     for (name, expected) in [("first.json", "applied"), ("second.json", "superseded")] {
         sign_settlement(&shell, name);
         let id = interrupt_command(&shell, &format!("settle submit {name}"));
+        shell.assert_failure("resolve --key bob --cancel", "only wallet 1 can cancel");
         if expected == "superseded" {
             shell.run_text("wallet skip-nonce --key alice --state-dir other");
         }
         assert_eq!(shell.run_json("resolve --key carol"), json!([]));
-        shell.assert_failure("resolve --key bob --cancel", "only wallet 1 can cancel");
         let report = shell.run_json("resolve --key bob")[0].take();
         assert_eq!([&report["id"], &report["status"]], [&*id, expected]);
         assert_eq!(shell.run_json("resolve --key bob"), json!([]));
@@ -436,6 +436,48 @@ fn cosigned_settlement_prevents_no_cancellation_of_an_own_transaction() {
     let reports = shell.run_json("resolve --key bob --cancel");
     assert_eq!([&reports[0]["id"], &reports[0]["status"]], [&*settlement_id, "applied"]);
     assert_eq!(reports.as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn cancelling_cosigner_gets_one_report_of_an_expired_settlement_and_its_applied_repetition() {
+    let shell = Shell::start(1);
+    let draft = shell
+        .run_json("settle create first.json --leg alice,bob,11,USD --leg bob,alice,10,EUR --expires-in 0s");
+    for wallet in ["alice", "bob"] {
+        shell.run_text(&format!("settle sign first.json --key {wallet} --yes"));
+    }
+    interrupt_command(&shell, "settle submit first.json");
+    while shell.run_json("balance bob")["accounts"][0]["slot"].as_u64() <= draft["expiry_slot"].as_u64() {}
+    sign_settlement(&shell, "second.json");
+    let id = interrupt_command(&shell, "settle submit second.json");
+    shell.run_text("settle submit second.json --state-dir other");
+    let reports = shell.run_json("resolve --key bob --cancel");
+    assert_eq!([&reports[0]["id"], &reports[0]["status"]], [&*id, "applied"]);
+    assert_eq!(reports.as_array().unwrap().len(), 1);
+    assert_eq!(shell.run_json("resolve --key bob"), json!([]));
+}
+
+#[test]
+fn cancelling_cosigner_learns_of_each_unsent_settlement_and_of_each_void_one() {
+    let shell = Shell::start(1);
+    let senders = ["alice", "carol"];
+    let ids = senders.map(|sender| {
+        shell.run_text(&format!(
+            "settle create {sender}.json --leg {sender},bob,11,USD --leg bob,{sender},10,EUR"
+        ));
+        for wallet in [sender, "bob"] {
+            shell.run_text(&format!("settle sign {sender}.json --key {wallet} --yes"));
+        }
+        interrupt_command(&shell, &format!("settle submit {sender}.json"))
+    });
+    let output = shell.build_command("resolve --key bob --cancel").output().unwrap();
+    let is_named = |id| String::from_utf8_lossy(&output.stderr).contains(&format!("`mesa resolve {id}`"));
+    assert!(!output.status.success() && ids.iter().all(is_named), "{output:?}");
+    for sender in senders {
+        shell.run_text(&format!("wallet skip-nonce --key {sender} --state-dir other"));
+    }
+    let reports = shell.run_json("resolve --key bob --cancel");
+    assert_eq!([&reports[0]["status"], &reports[1]["status"]], ["superseded"; 2]);
 }
 
 #[test]

@@ -237,7 +237,9 @@ fn a_cosigner_learns_that_a_settlement_is_void_and_submits_its_replacement() {
     assert_eq!(shell.run_json("resolve --key bob")[0]["status"], "superseded");
 
     sign_settlement(&shell, "third.json");
-    shell.run_text("settle submit third.json --access-key bob");
+    interrupt_command(&shell, "settle submit third.json --access-key bob --trust-node");
+    shell.run_text("settle submit third.json --access-key bob --state-dir other");
+    assert_eq!(shell.run_json("resolve --key bob --cancel")[0]["status"], "applied");
     assert_eq!(shell.read_balance("bob", "EUR"), "999990.00");
 }
 
