@@ -115,7 +115,7 @@ impl NetworkArguments {
     pub fn open_state_directory(&self, client: &Client) -> anyhow::Result<StateDirectory> {
         let (root, chain_id) = (self.get_state_root()?, client.get_genesis().chain_id);
         let predecessors = list_predecessors(&root, &client.get_genesis().genesis)?;
-        StateDirectory::open(&root, chain_id, &predecessors)
+        Ok(StateDirectory::open(&root, chain_id, &predecessors))
     }
 
     /// Returns the absolute path of `--state-dir`.

@@ -2,6 +2,9 @@
 
 use std::process::{Command, Output};
 
+use serde_json::{Value, json};
+
+use crate::interruptions::interrupt_command;
 use crate::shell::Shell;
 
 /// Runs a command whose writes to files fail. `redirection` applies to it.
@@ -32,4 +35,22 @@ fn cancellation_and_revocation_need_no_disk_space() {
     }
     assert_eq!(shell.read_balance("bob", "EUR"), "1000000.00");
     assert!(shell.run_text("resolve --key alice").contains("no interrupted transaction"));
+}
+
+#[test]
+fn cancellation_needs_no_disk_space_to_migrate_a_version_1_record() {
+    let shell = Shell::start(1);
+    shell.run_text("order deposit --key alice --amount 100");
+    shell.run_text("order place --key alice --side buy --quantity 1 --price 10 --id 1");
+    let transfer = "transfer --key bob --to carol --amount 1";
+    let id = interrupt_command(&shell, &format!("{transfer} --state-dir other"));
+    let chain_id = shell.cluster.get_directory().read_genesis().unwrap().compute_chain_id();
+    let journal = shell.read_file(&format!("other/{chain_id}/2.{id}.pending"));
+    let signed: Value = serde_json::from_str(journal.lines().nth(1).unwrap()).unwrap();
+    let record = json!({ "version": 1, "transaction": signed["signed"][0]["transaction"] });
+    shell.write_file(&format!("state/{chain_id}/{id}.json"), record.to_string());
+    let output = run_without_space(&shell, "order cancel --id 1 --key alice", "");
+    assert!(output.status.success(), "{output:?}");
+    shell.assert_failure(transfer, &format!("`mesa resolve {id}`"));
+    assert_eq!(shell.run_json("resolve --key bob")[0]["status"], "applied");
 }

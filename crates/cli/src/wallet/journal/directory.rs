@@ -50,12 +50,9 @@ fn create_file(path: &Path) -> anyhow::Result<File> {
 }
 
 impl StateDirectory {
-    pub fn open(root: &Path, chain_id: ChainId, predecessors: &[ChainId]) -> anyhow::Result<Self> {
-        let predecessors =
-            predecessors.iter().map(|id| Self::open(root, *id, &[])).collect::<anyhow::Result<_>>()?;
-        let state = Self { path: root.join(chain_id.to_string()), chain_id, predecessors };
-        state.migrate_transaction_records()?;
-        Ok(state)
+    pub fn open(root: &Path, chain_id: ChainId, predecessors: &[ChainId]) -> Self {
+        let predecessors = predecessors.iter().map(|id| Self::open(root, *id, &[])).collect();
+        Self { path: root.join(chain_id.to_string()), chain_id, predecessors }
     }
 
     /// Whether a command has written to this directory or to that of an earlier chain.
@@ -136,7 +133,7 @@ impl StateDirectory {
     /// Whether the payout `id` has begun on any chain that has a directory in `root`.
     pub fn has_payout(root: &Path, payer: WalletId, id: &str) -> anyhow::Result<bool> {
         for chain_id in Self::list_chains(root)? {
-            let directory = Self::open(root, chain_id, &[])?;
+            let directory = Self::open(root, chain_id, &[]);
             let _lock = directory.lock_names()?;
             for path in directory.get_payout_paths(payer, id) {
                 if directory.read_journal(&path)?.has_begun() {
@@ -162,6 +159,7 @@ impl StateDirectory {
     /// Opens the journals of the interrupted commands of `wallet`, by nonce. The returned lock makes other commands
     /// wait instead of taking these journals for those of running commands, so drop it last.
     pub fn open_interrupted(&self, wallet: WalletId) -> anyhow::Result<(File, Vec<Journal>)> {
+        self.migrate_transaction_records()?;
         let (lock, mut journals) = (self.lock_file(&format!("{wallet}.lock"))?, Vec::new());
         for path in self.list_files(&format!("{wallet}."), PENDING_EXTENSION)? {
             if let Some(file) = lock_if_idle(&path)? {
@@ -245,6 +243,7 @@ impl StateDirectory {
 
     /// Finds an unproven transaction, or an unresolved one of a running or interrupted command.
     pub fn find_transaction(&self, id: TransactionId) -> anyhow::Result<Option<SignedTransaction>> {
+        self.migrate_transaction_records()?;
         let mut transactions = self.list_transactions("", PENDING_EXTENSION)?;
         transactions.extend(self.list_transactions("", UNPROVEN_EXTENSION)?);
         Ok(transactions.into_iter().map(|(_, found)| found).find(|found| found.id == id))

@@ -27,6 +27,7 @@ enum PayoutRecordV1 {
 }
 
 impl StateDirectory {
+    /// This needs disk space, so it runs only before a search of the journals, which a cancellation skips.
     pub(super) fn migrate_transaction_records(&self) -> anyhow::Result<()> {
         for path in self.list_files("", "json")? {
             let _lock = self.lock_names()?;

@@ -11,7 +11,7 @@ fn parse_fixture_line(index: usize) -> serde_json::Value {
 
 fn open_state(root: &Path) -> StateDirectory {
     let chain_id = serde_json::from_value(parse_fixture_line(0)["header"]["chain_id"].take()).unwrap();
-    StateDirectory::open(root, chain_id, &[]).unwrap()
+    StateDirectory::open(root, chain_id, &[])
 }
 
 fn import_text(root: &Path, text: &str, payer: WalletId) -> anyhow::Result<Journal> {
@@ -95,7 +95,7 @@ fn reported_payout_without_an_ending_stays_interrupted_until_a_restore() {
     let directory = tempfile::tempdir().unwrap();
     let (root, state) = (directory.path(), open_state(directory.path()));
     import_text(root, &PAYOUT_V1[..PAYOUT_V1.len() - 5], PAYER).unwrap().mark_pending(&state).unwrap();
-    let successor = StateDirectory::open(root, ChainId::ZERO, &[state.chain_id]).unwrap();
+    let successor = StateDirectory::open(root, ChainId::ZERO, &[state.chain_id]);
     for (current, expected_count) in [(&state, 1), (&successor, 0)] {
         state.open_interrupted(PAYER).unwrap().1.remove(0).mark_reported(current);
         assert_eq!(state.open_interrupted(PAYER).unwrap().1.len(), expected_count);
