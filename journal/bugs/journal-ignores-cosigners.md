@@ -25,5 +25,18 @@
 | A sponsor's `resolve` removed the journal of a transfer, whose sender then paid again | Every signature selected a journal | A sponsor must name the id, except for a settlement, in which it may also pay a leg | `sponsor_resolves_only_a_transfer_that_it_names` |
 | `settle sign` failed with `HOME=/dev/null` | A path through a file was an error | It has no journal, like a missing one | `signer_needs_no_directory_at_its_state_path` |
 
-Two parties of a settlement that share one state directory still get one report between them. Keeping the journal for the sender was rejected: on a cosigner's own machine, nothing would ever end it.
-The test is `known_issue_two_parties_with_one_state_directory_get_one_report`.
+## Two parties with one state directory
+
+The first party's `resolve` removed the journal, so the second was told that nothing was interrupted, although the settlement had applied.
+
+Before it removes the journal of an applied transaction, `resolve` now stores the proven report for each other party, as `WALLET.ID.report-v1`. That party's `resolve` prints it after its other reports, and removes it. The file blocks no command. After a recovery it is proven again on the archive, and if that fails, the error names the file.
+
+| Rejected | Why |
+| --- | --- |
+| Keeping the journal for the other parties | On a party's own machine nothing would end it, and it would refuse every equal settlement |
+| Keeping a copy that blocks nothing, and proving it again | Once the history is pruned, the second party's `resolve` would fail |
+| Also keeping the report of an unapplied transaction | The first party may have paid again since, and a second `superseded` would permit another payment |
+
+**Cost.** Each resolved, applied transaction leaves a small file for each other party that never resolves in that directory. A party that resolves much later gets the old report, with its id and slot. On a full disk the journal stays, with a warning.
+
+**Tests.** `each_party_with_one_state_directory_gets_the_report_of_an_applied_settlement_once`, and `only_one_party_with_one_state_directory_may_repeat_a_cancelled_settlement` for the last row. `stored_report_of_a_lost_transaction_is_not_reported_as_applied` covers a recovery.

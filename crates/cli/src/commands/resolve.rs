@@ -1,5 +1,7 @@
 //! `mesa resolve`: drives interrupted transactions to a proven end.
 
+mod stored_reports;
+
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
@@ -310,7 +312,21 @@ pub fn run_command(
                 resolved_journals.push(journal);
             }
         }
-        if resolved_journals.is_empty() && !errors.is_empty() {
+        let mut report_paths = Vec::new();
+        for directory in state.predecessors.iter().chain([state]) {
+            for path in directory.list_report_paths(wallet.get_id(), id)? {
+                match stored_reports::load_report(&sender, directory, &path).await {
+                    Ok(report) => {
+                        if reports.iter().all(|other| other.id != report.id) {
+                            reports.push(report);
+                        }
+                        report_paths.push(path);
+                    }
+                    Err(error) => errors.push(error),
+                }
+            }
+        }
+        if resolved_journals.is_empty() && reports.is_empty() && !errors.is_empty() {
             return report_errors(errors);
         }
         if let Some(id) = id.filter(|_| reports.is_empty()) {
@@ -330,7 +346,18 @@ pub fn run_command(
             ),
             lines => lines.join("\n"),
         })?;
-        resolved_journals.into_iter().for_each(|journal| journal.mark_reported(state));
+        for journal in resolved_journals {
+            match stored_reports::store_report(&sender, &journal, &reports) {
+                Ok(()) => journal.mark_reported(state),
+                Err(error) => print_diagnostic(format_args!(
+                    "warning: {} stays interrupted for the other signers: {error:#}",
+                    journal.get_path().display()
+                )),
+            }
+        }
+        for path in report_paths {
+            mesa_files::remove_durably(&path).ok();
+        }
         report_errors(errors)
     })
 }

@@ -15,6 +15,7 @@ mod payment_queue;
 mod released_network;
 mod replacement;
 mod second_process;
+mod stored_reports;
 mod successor_clients;
 mod support;
 mod trimming;

@@ -626,11 +626,27 @@ fn refused_transfer_resolves_as_the_equal_row_of_an_interrupted_payout() {
 }
 
 #[test]
-#[should_panic(expected = "the second party gets no report")]
-fn known_issue_two_parties_with_one_state_directory_get_one_report() {
+fn each_party_with_one_state_directory_gets_the_report_of_an_applied_settlement_once() {
+    let shell = Shell::start(1);
+    for [first, second] in [["bob", "alice"], ["alice", "bob"]] {
+        sign_settlement(&shell, &format!("{first}.json"));
+        interrupt_command(&shell, &format!("settle submit {first}.json"));
+        let reports = shell.run_json(&format!("resolve --key {first}"));
+        assert_eq!(reports[0]["status"], "applied");
+        assert_eq!(shell.run_json("resolve --key carol"), json!([]));
+        assert_eq!(shell.run_json(&format!("resolve --key {second} --cancel")), reports);
+        for wallet in [first, second] {
+            assert_eq!(shell.run_json(&format!("resolve --key {wallet}")), json!([]));
+        }
+    }
+    assert_eq!(shell.read_balance("bob", "EUR"), "999980.00");
+}
+
+#[test]
+fn only_one_party_with_one_state_directory_may_repeat_a_cancelled_settlement() {
     let shell = Shell::start(1);
     sign_settlement(&shell, "deal.json");
     interrupt_command(&shell, "settle submit deal.json");
-    assert_eq!(shell.run_json("resolve --key bob")[0]["status"], "applied");
-    assert!(shell.run_json("resolve --key alice") != json!([]), "the second party gets no report");
+    assert_eq!(shell.run_json("resolve --key alice --cancel")[0]["status"], "superseded");
+    assert_eq!(shell.run_json("resolve --key bob"), json!([]));
 }

@@ -12,6 +12,8 @@ use super::{
     Attempt, ENDED_EXTENSION, Entry, Journal, JournalState, PENDING_EXTENSION, Record, UNPROVEN_EXTENSION,
 };
 
+const REPORT_EXTENSION: &str = "report-v1";
+
 /// One chain's part of the state directory.
 pub struct StateDirectory {
     path: PathBuf,
@@ -173,17 +175,27 @@ impl StateDirectory {
         Ok((lock, journals))
     }
 
+    /// Lists the signers of `transaction`. A sponsor counts only with `includes_sponsor` or in a settlement, in which it
+    /// may also pay a leg.
+    pub fn list_parties(
+        transaction: &SignedTransaction,
+        includes_sponsor: bool,
+    ) -> anyhow::Result<Vec<WalletId>> {
+        let body = Transaction::decode(&transaction.bytes)?.body;
+        let omits_sponsor =
+            body.is_sponsored && !includes_sponsor && !matches!(body.instruction, Instruction::Settle { .. });
+        Ok([&[body.envelope.wallet], &body.cosigners[usize::from(omits_sponsor)..]].concat())
+    }
+
     /// Opens the journals of the interrupted commands whose transaction has another sender and the signature of `wallet`.
     /// Unless it is transaction `id`, this omits one for which `wallet` pays only the fee, because its sender needs the report.
     pub fn open_cosigned(&self, wallet: WalletId, id: Option<TransactionId>) -> anyhow::Result<Vec<Journal>> {
         let mut journals = Vec::new();
         for (path, journal_state) in self.read_journals("", PENDING_EXTENSION)? {
             let Some(Attempt { transaction, .. }) = journal_state.get_command_attempt() else { continue };
-            let body = Transaction::decode(&transaction.bytes)?.body;
-            let omits_sponsor = body.is_sponsored
-                && id != Some(transaction.id)
-                && !matches!(body.instruction, Instruction::Settle { .. });
-            if body.cosigners[usize::from(omits_sponsor)..].contains(&wallet) {
+            if transaction.envelope.wallet != wallet
+                && Self::list_parties(transaction, id == Some(transaction.id))?.contains(&wallet)
+            {
                 let file = lock_if_idle(&path)?.with_context(|| journal_state.describe_running_command())?;
                 journals.push(Journal::load(path, file, self.chain_id)?);
             }
@@ -247,6 +259,20 @@ impl StateDirectory {
         let mut transactions = self.list_transactions("", PENDING_EXTENSION)?;
         transactions.extend(self.list_transactions("", UNPROVEN_EXTENSION)?);
         Ok(transactions.into_iter().map(|(_, found)| found).find(|found| found.id == id))
+    }
+
+    /// Returns the file that keeps the report of transaction `id` until `wallet` has seen it.
+    pub fn get_report_path(&self, wallet: WalletId, id: TransactionId) -> PathBuf {
+        self.path.join(format!("{wallet}.{id}.{REPORT_EXTENSION}"))
+    }
+
+    /// Lists the files of [`Self::get_report_path`] for `wallet`, or only that of transaction `id`.
+    pub fn list_report_paths(
+        &self,
+        wallet: WalletId,
+        id: Option<TransactionId>,
+    ) -> anyhow::Result<Vec<PathBuf>> {
+        self.list_files(&id.map_or(format!("{wallet}."), |id| format!("{wallet}.{id}.")), REPORT_EXTENSION)
     }
 
     pub(super) fn get_nonce_log_path(&self, wallet: WalletId) -> PathBuf {
