@@ -1,10 +1,10 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { parseAddress, type InheritedWallets } from "./addresses.js";
-import { redactUrl } from "./connection.js";
+import { redactUrl, type AccessKey } from "./connection.js";
 import { decodeHex } from "./encoding.js";
-import { GatewayError, InputError } from "./errors.js";
+import { GatewayError, InputError, MesaError } from "./errors.js";
 import { Gateways } from "./gateways.js";
-import type { Signer } from "./keys.js";
+import { SigningKey, signToken, verifyToken, type Signer } from "./keys.js";
 import { decodeRecord, decodeValue, decodeWallet } from "./models.js";
 import type {
   Asset,
@@ -80,7 +80,7 @@ export class Client {
   /** @internal */
   readonly gateways: Gateways;
   readonly #urls: string[];
-  readonly #accessKeys: { key: Signer; wallet: number }[] = [];
+  readonly #accessKeys: AccessKey[] = [];
   readonly #closure = new AbortController();
   #inheritedWallets: InheritedWallets[] = [];
   /** The highest slot of an outcome or a read, which every later `confirmed` read includes on any gateway. */
@@ -112,13 +112,61 @@ export class Client {
     this.#closure.abort();
   }
 
-  /** Lets the client read what `key`, which controls `wallet`, may see. `Wallet.open` adds its own key. */
+  /**
+   * Lets the client read what `key`, which controls `wallet`, may see. `Wallet.open` adds its own key.
+   * It replaces an earlier signer of the same public key, unless that is a `SigningKey`.
+   */
   addAccessKey(key: Signer, wallet: number): void {
-    if (this.#accessKeys.some((added) => added.key.publicKey === key.publicKey)) return;
-    if (this.#accessKeys.length === MAX_ACCESS_KEYS) {
-      throw new InputError(`the client already has ${MAX_ACCESS_KEYS} access keys, which is the maximum`);
+    this.#storeAccessKey({ key, wallet });
+  }
+
+  /** @internal Adds `key` only once it has signed a valid token, so that its failure affects no other call. */
+  async addVerifiedKey(key: Signer, wallet: number): Promise<void> {
+    let unusedToken;
+    if (!(key instanceof SigningKey) && !this.#accessKeys.some((added) => added.key === key)) {
+      const { aud, exp } = await this.gateways.retryAttempt(this.options.retryTimeoutMs, (connection) =>
+        connection.fetchChallenge(),
+      );
+      unusedToken = await this.#waitForToken(signToken(key, wallet, aud, exp));
+      if (!verifyToken(key.publicKey, unusedToken))
+        throw new InputError(`signMessage returned no valid signature of key ${key.publicKey}`);
     }
-    this.#accessKeys.push({ key, wallet });
+    this.#storeAccessKey({ key, wallet, unusedToken });
+  }
+
+  #storeAccessKey(accessKey: AccessKey): void {
+    const added = this.#accessKeys.find(({ key }) => key.publicKey === accessKey.key.publicKey);
+    if (added) {
+      if (!(added.key instanceof SigningKey)) added.key = accessKey.key;
+    } else if (this.#accessKeys.length === MAX_ACCESS_KEYS) {
+      throw new InputError(`the client already has ${MAX_ACCESS_KEYS} access keys, which is the maximum`);
+    } else {
+      this.#accessKeys.push(accessKey);
+    }
+  }
+
+  /** Fails after `outcomeTimeoutMs`, or when the client closes. */
+  #waitForToken(signing: Promise<string>): Promise<string> {
+    const { outcomeTimeoutMs } = this.options;
+    return new Promise((resolve, reject) => {
+      const timer = setTimeout(() => {
+        rejectWait(`a signer's access token timed out after ${outcomeTimeoutMs} ms`);
+      }, outcomeTimeoutMs);
+      const handleClose = () => {
+        rejectWait("the client is closed");
+      };
+      const removeCallbacks = () => {
+        clearTimeout(timer);
+        this.closeSignal.removeEventListener("abort", handleClose);
+      };
+      const rejectWait = (message: string) => {
+        removeCallbacks();
+        reject(new MesaError(message));
+      };
+      this.closeSignal.addEventListener("abort", handleClose);
+      if (this.closeSignal.aborted) handleClose();
+      signing.finally(removeCallbacks).then(resolve, reject);
+    });
   }
 
   /** Returns the wallet id in an address of this chain, or in one that it inherited from an ended chain. */

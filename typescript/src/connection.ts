@@ -12,11 +12,24 @@ const Socket =
     ? WebSocket
     : ((await import("ws")).default as unknown as typeof WebSocket);
 
+export interface AccessKey {
+  key: Signer;
+  readonly wallet: number;
+  /** The next presentation takes this token, and does not call the signer. */
+  unusedToken?: string | undefined;
+}
+
 export interface ConnectionOptions {
   readonly chainId: string;
   readonly requestTimeoutMs: number;
+  readonly outcomeTimeoutMs: number;
   /** The keys that sign access tokens. The list may grow. */
-  readonly accessKeys: readonly { key: Signer; wallet: number }[];
+  readonly accessKeys: readonly AccessKey[];
+}
+
+interface Challenge {
+  aud: string;
+  exp: number;
 }
 
 interface Message {
@@ -148,9 +161,11 @@ export class Connection {
     this.#authentication = { keyCount, completion: this.#closeOnFailure(this.#presentTokens()) };
   }
 
-  async #presentTokens(): Promise<void> {
-    const { chainId, accessKeys } = this.#options;
-    const { aud, exp } = (await this.#sendRequest<{ aud: string; exp: number }>("getChallenge", {})).value;
+  /** Returns the checked claims for a token. */
+  async fetchChallenge(): Promise<Challenge> {
+    await this.#handshake;
+    const { chainId } = this.#options;
+    const { aud, exp } = (await this.#sendRequest<Challenge>("getChallenge", {})).value;
     // A gateway could otherwise obtain a token for another chain, or for a time when it is no longer trusted.
     const maxTime = Math.floor(Date.now() / 1000) + MAX_TOKEN_SECONDS;
     if (aud !== chainId || !(exp <= maxTime)) {
@@ -158,8 +173,30 @@ export class Connection {
         `the challenge has aud ${aud} and exp ${exp}, expected ${chainId} and at most ${maxTime}`,
       );
     }
-    const tokens = await Promise.all(accessKeys.map(({ key, wallet }) => signToken(key, wallet, aud, exp)));
-    await this.#sendWithNewTokens("authenticate", { tokens });
+    return { aud, exp };
+  }
+
+  /** Fails unless every key signs, because a gateway would hide a missing key's records from a successful answer. */
+  async #presentTokens(): Promise<void> {
+    const { accessKeys, requestTimeoutMs, outcomeTimeoutMs } = this.#options;
+    const { aud, exp } = await this.fetchChallenge();
+    const signing = Promise.all(
+      accessKeys.map(async (accessKey) => {
+        const { key, wallet, unusedToken } = accessKey;
+        accessKey.unusedToken = undefined;
+        return unusedToken ?? signToken(key, wallet, aud, exp);
+      }),
+    );
+    let isSettled: true | undefined;
+    const recordSettlement = () => {
+      isSettled = true;
+      this.#wakeWaiters();
+    };
+    signing.then(recordSettlement, recordSettlement);
+    // A signer may be remote or interactive. After this timeout, a payment still has time to ask it again.
+    const timeoutMs = Math.max(requestTimeoutMs, Math.ceil(outcomeTimeoutMs / 4));
+    await this.#waitUntil("a signer's access token", timeoutMs, () => isSettled);
+    await this.#sendWithNewTokens("authenticate", { tokens: await signing });
   }
 
   /** New tokens can expire too, if the gateway or this process is paused, so their refusal is retryable. */

@@ -70,6 +70,16 @@ export class SigningKey implements Signer {
   }
 }
 
+/** Returns whether `publicKey` has signed `token`. */
+export function verifyToken(publicKey: string, token: string): boolean {
+  const index = token.lastIndexOf(".");
+  const signature = base64urlnopad.decode(token.slice(index + 1));
+  return (
+    signature.length === 64 &&
+    ed25519.verify(signature, utf8ToBytes(token.slice(0, index)), decodeHex("publicKey", publicKey, 32))
+  );
+}
+
 /** Returns the JSON Web Token of `docs/access.md`. */
 export async function signToken(key: Signer, wallet: number, aud: string, exp: number): Promise<string> {
   const message = [{ alg: "EdDSA" }, { iss: key.publicKey, wallet, aud, exp }]

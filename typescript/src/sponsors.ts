@@ -64,7 +64,7 @@ export async function sponsorDraft(
     );
   }
   if (fee > maxFee) throw new InputError(`fee is ${fee}, expected at most ${maxFee}`);
-  client.addAccessKey(key, sponsor);
+  await client.addVerifiedKey(key, sponsor);
   // A signature is valid for every signer that has its key.
   const sender = (await client.readValue("getWallet", { wallet }, decodeWallet, "confirmed")).value;
   if ([sender.key, sender.tradeKey].includes(key.publicKey)) {

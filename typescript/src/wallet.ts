@@ -64,7 +64,7 @@ export class Wallet {
     const id = address === undefined ? key.wallet : client.parseAddress(address);
     if (id === undefined) throw new InputError("key.wallet and address are undefined, expected one of them");
     const wallet = new Wallet(client, key, id);
-    client.addAccessKey(key, id);
+    await client.addVerifiedKey(key, id);
     const actualKey = (await client.getWallet(id)).key;
     if (actualKey !== key.publicKey)
       throw new InputError(`wallet ${id} has key ${actualKey}, expected ${key.publicKey}`);

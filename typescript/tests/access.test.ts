@@ -1,7 +1,14 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Client, subscribeToAccounts } from "mesa-client";
-import { getAccount, startCluster, USD } from "./cluster.js";
+import {
+  Client,
+  OutcomeUnknownError,
+  SigningKey,
+  subscribeToAccounts,
+  Wallet,
+  type Signer,
+} from "mesa-client";
+import { getAccount, INITIAL_BALANCE, startCluster, USD } from "./cluster.js";
 import { startProxy } from "./proxy.js";
 
 test("a subscription uses a key that is added later, also after the tokens have expired", async (context) => {
@@ -77,4 +84,95 @@ test("a token that expires in flight is renewed", async (context) => {
     client.addAccessKey(await cluster.readKey("bob"), id);
     assert.ok((await client.getWallet(id)).accounts.length > 0);
   }
+});
+
+function buildSigner({ publicKey, wallet }: SigningKey, signMessage: Signer["signMessage"]): Signer {
+  assert.ok(wallet !== undefined);
+  return { publicKey, wallet, signMessage };
+}
+
+function throwLockedError(): never {
+  throw new Error("the key is locked");
+}
+
+const UNSETTLED_SIGNATURE = new Promise<Uint8Array>(() => undefined);
+
+test("a signer that fails in Wallet.open affects no other wallet", async (context) => {
+  const cluster = await startCluster(context);
+  const [alice, key] = [await cluster.openWallet("alice"), await cluster.readKey("bob")];
+  const openBob = (signMessage: Signer["signMessage"]) =>
+    Wallet.open(alice.client, buildSigner(key, signMessage));
+  await assert.rejects(openBob(throwLockedError), /the key is locked/);
+  await alice.client.getAssets();
+  await assert.rejects(
+    openBob((message) => SigningKey.generate().signMessage(message)),
+    /no valid signature/,
+  );
+  const pendingOpen = assert.rejects(
+    openBob(() => UNSETTLED_SIGNATURE),
+    /the client is closed/,
+  );
+  const outcome = await alice.sendPayment({ to: cluster.addresses.bob, asset: USD, amount: 1n });
+  assert.equal(outcome.status, "applied");
+  let signatureCount = 0;
+  const bob = await openBob((message) => {
+    signatureCount++;
+    return key.signMessage(message);
+  });
+  assert.equal((await getAccount(bob, USD)).balance, INITIAL_BALANCE + 1n);
+  assert.equal(signatureCount, 1);
+  alice.client.close();
+  await pendingOpen;
+
+  const client = await cluster.connect(cluster.urls, { outcomeTimeoutMs: 1 });
+  await assert.rejects(
+    Wallet.open(
+      client,
+      buildSigner(key, () => UNSETTLED_SIGNATURE),
+    ),
+    /timed out after 1 ms/,
+  );
+});
+
+test("a read fails instead of omitting a key that cannot sign, until its signer is replaced", async (context) => {
+  const cluster = await startCluster(context);
+  const [{ client }, key] = [await cluster.openWallet("alice"), await cluster.readKey("bob")];
+  client.addAccessKey(buildSigner(key, throwLockedError), 2);
+  await assert.rejects(client.getWallet(2), /the key is locked/);
+  const bob = await Wallet.open(
+    client,
+    buildSigner(key, (message) => key.signMessage(message)),
+  );
+  assert.equal((await getAccount(bob, USD)).balance, INITIAL_BALANCE);
+});
+
+test("an unanswered token request is repeated, and ends when the client closes", async (context) => {
+  const cluster = await startCluster(context);
+  const key = await cluster.readKey("bob");
+  const client = await cluster.connect(cluster.urls, {
+    requestTimeoutMs: 2000,
+    outcomeTimeoutMs: 1,
+    retryTimeoutMs: 120_000,
+  });
+  let requestCount = 0;
+  client.addAccessKey(
+    buildSigner(key, (message) => (requestCount++ === 0 ? UNSETTLED_SIGNATURE : key.signMessage(message))),
+    2,
+  );
+  assert.equal((await client.getWallet(2)).accounts[0]?.balance, INITIAL_BALANCE);
+
+  const alice = await cluster.openWallet("alice", cluster.urls, { outcomeTimeoutMs: 2 ** 30 });
+  const closingSigner = buildSigner(key, () => {
+    setImmediate(() => {
+      alice.client.close();
+    });
+    return UNSETTLED_SIGNATURE;
+  });
+  const onSigned = () => {
+    alice.client.addAccessKey(closingSigner, 2);
+  };
+  await assert.rejects(
+    alice.sendPayment({ to: cluster.addresses.bob, asset: USD, amount: 1n }, { onSigned }),
+    OutcomeUnknownError,
+  );
 });
