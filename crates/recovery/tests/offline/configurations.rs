@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use mesa_gateway::{GatewayConfig, Role};
 use mesa_node::Access;
-use mesa_recovery::retire_predecessor;
+use mesa_recovery::{RecoveryOptions, retire_predecessor};
 use mesa_storage::CHECKPOINT_INTERVAL;
 use mesa_types::{Hash, PublicKey};
 use mesa_validator::Config;
@@ -43,6 +43,26 @@ fn the_archive_gets_the_access_settings_that_its_configuration_lacks() {
         assert_eq!(tuning.history_store.is_some(), added_text.contains("history_store"));
         assert_eq!(std::fs::read_to_string(&path).unwrap().contains('#'), added_text.contains('#'));
     }
+}
+
+/// The step of `docs/recovery.md#long-histories`.
+#[test]
+fn a_later_archive_is_private_with_the_configuration_of_the_first() {
+    let network = Network::new(4);
+    let source = network.write_source(&network.extend_chain(&[], 10));
+    let [first, complete] = [true, false].map(|skips_history| {
+        let options = RecoveryOptions { skips_history, ..network.build_options(&[&source]) };
+        run_recovery(&options).unwrap();
+        options.output_directory
+    });
+    let mut config = Config::load(&network.directory.get_config_path(0)).unwrap();
+    config.tuning.rpc.access = Access::Private;
+    retire_predecessor(&config, &build_retirement_options(&first), &|_| ()).unwrap();
+    let path = complete.join("predecessor/archive.toml");
+    std::fs::copy(first.join("predecessor/archive.toml"), &path).unwrap();
+    let archive = GatewayConfig::load(&path, Role::Archive).unwrap();
+    assert_eq!(archive.tuning.rpc.access, Access::Private);
+    assert_eq!(archive.data_directory, complete.join("predecessor/data"));
 }
 
 #[test]
