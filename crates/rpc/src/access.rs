@@ -1,6 +1,6 @@
 //! What a connection has shown about its identity (`docs/access.md`). [`rules`] decides what it may then see.
 
-mod masked_proof;
+pub(crate) mod masked_proof;
 pub(crate) mod rules;
 pub(crate) mod token_clock;
 mod viewer;
@@ -153,7 +153,7 @@ impl Backend {
     fn build_viewer<'a>(&'a self, credentials: &'a Credentials) -> Option<Viewer<'a>> {
         let view = credentials.needs_token.then(|| self.store.read_state(ReadLevel::Confirmed))?;
         let is_participant = self.has_participant(&view, |key| credentials.keys.contains_key(key));
-        (!is_participant).then(|| Viewer::new(credentials, view, &*self.node))
+        (!is_participant).then(|| Viewer::new(credentials, view, self))
     }
 
     /// Adds the keys of `tokens` to the credentials of `client`, or renews them.

@@ -12,6 +12,7 @@ use mesa_types::{ChainId, Genesis};
 use parking_lot::RwLock;
 use tokio::sync::{OnceCell, watch};
 
+use crate::access::masked_proof::StateMask;
 use crate::access::token_clock::TokenClock;
 use crate::admission::AdmissionQueue;
 use crate::block_time::BlockClock;
@@ -56,6 +57,7 @@ pub(crate) struct Backend {
     pub answer_observer: OnceLock<AnswerObserver>,
     /// The rules version of the latest confirmed block.
     pub rules_version: AtomicU8,
+    pub state_mask: StateMask,
     pub contradiction_count: AtomicU64,
     pub confirmed_tip: watch::Sender<ChainPosition>,
     pub finalized_tip: watch::Sender<ChainPosition>,

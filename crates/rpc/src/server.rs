@@ -14,6 +14,7 @@ use mesa_types::{Block, BlockHeader, ExecutedBlock, Genesis, Hash, ReceiptProof}
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
+use crate::access::masked_proof::StateMask;
 use crate::admission::AdmissionQueue;
 use crate::backend::Backend;
 use crate::block_time::BlockClock;
@@ -55,8 +56,10 @@ impl RpcServer {
         let block_cache = Arc::new(BlockCache::new());
         // A chain with a version 1 genesis may have started under any rules version.
         let initial_rules_version = genesis.rules_version.unwrap_or(FIRST_RULES_VERSION);
+        let rules_version = tip.map_or(initial_rules_version, |tip| tip.rules_version);
         let backend = Arc::new(Backend {
-            rules_version: tip.map_or(initial_rules_version, |tip| tip.rules_version).into(),
+            rules_version: rules_version.into(),
+            state_mask: StateMask::new(rules_version),
             chain_id: genesis.compute_chain_id(),
             tracker: Tracker::new(),
             admission_queue: AdmissionQueue::start(&node, config.submission_threads),
@@ -174,6 +177,7 @@ impl RpcServer {
         self.backend.stall_detector.record_progress();
         self.backend.block_clock.record_header(block.block.get_header());
         let header = block.block.get_header();
+        self.backend.state_mask.record_header(header);
         self.backend.token_clock.record_block_time(header.get_time_ms().unwrap_or(header.timestamp_ms));
         self.backend.tracker.handle_confirmed(&self.backend, &block);
         self.backend.confirmed_tip.send_replace(self.backend.store.get_position(ReadLevel::Confirmed));

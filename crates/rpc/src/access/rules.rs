@@ -3,7 +3,7 @@
 //! A method without a rule is not served, and a read or a topic without one does not compile.
 
 use mesa_api::methods::*;
-use mesa_api::{Topic, TransactionStatus, Update};
+use mesa_api::{Response, Topic, TransactionStatus, Update};
 use mesa_types::WalletId;
 
 use super::masked_proof::{mask_block_hashes, mask_state_proof};
@@ -29,10 +29,17 @@ pub(crate) trait AccessRule: Method {
             Audience::Anyone | Audience::TokenHolders => Ok(()),
         }
     }
+
+    /// A rule replaces this if it depends on the context of `response`.
+    fn restrict_response(response: &mut Response<Self::Output>, viewer: &Viewer<'_>) -> RpcResult<()> {
+        Self::restrict_output(&mut response.value, viewer)
+    }
 }
 
 macro_rules! define_rules {
-    ($($audience:ident: $($method:ident $({ $(request: $check:expr;)? $(output: $restrict:expr;)? })?),+;)*) => {
+    ($($audience:ident: $($method:ident $({
+        $(request: $check:expr;)? $(output: $restrict:expr;)? $(response: $mask:expr;)?
+    })?),+;)*) => {
         $($(impl AccessRule for $method {const AUDIENCE: Audience = Audience::$audience; $(
             $(fn check_request(&self, viewer: &Viewer<'_>) -> RpcResult<()> {
                 let check: fn(&Viewer<'_>, &Self) -> RpcResult<()> = $check;
@@ -41,6 +48,10 @@ macro_rules! define_rules {
             $(fn restrict_output(output: &mut Self::Output, viewer: &Viewer<'_>) -> RpcResult<()> {
                 let restrict: fn(&Viewer<'_>, &mut Self::Output) -> RpcResult<()> = $restrict;
                 restrict(viewer, output)
+            })?
+            $(fn restrict_response(response: &mut Response<Self::Output>, viewer: &Viewer<'_>) -> RpcResult<()> {
+                let mask: fn(&Viewer<'_>, &mut Response<Self::Output>) -> RpcResult<()> = $mask;
+                mask(viewer, response)
             })?
         )?})+)*
 
@@ -65,7 +76,7 @@ define_rules! {
     Participants: GetRawBlocks, GetAccountProof, GetAccountListProof, GetReceiptProof;
     TokenHolders:
         GetNonces, FindWallets,
-        GetStateProof { output: |viewer, proof| mask_state_proof(viewer.node, proof); },
+        GetStateProof { response: |viewer, response| mask_state_proof(viewer.backend, response); },
         GetBalance { request: |viewer, request| viewer.check_account(request.account); },
         GetGenesisBalance { request: |viewer, request| viewer.check_account(request.account); },
         GetHolds { request: |viewer, request| viewer.check_account(request.account); },
@@ -135,7 +146,7 @@ define_rules! {
         SubmitAndWait { output: |viewer, results| Submit::restrict_output(results, viewer); },
         GetBlock {
             output: |viewer, block| {
-                mask_block_hashes(viewer.node, block);
+                mask_block_hashes(viewer.backend, block);
                 Ok(())
             };
         };
@@ -194,7 +205,7 @@ pub(crate) fn restrict_update(
                 }
             }
             Update::Trades { trades } => trades.iter_mut().for_each(|trade| viewer.restrict_trade(trade)),
-            Update::Block(block) => mask_block_hashes(viewer.node, block),
+            Update::Block(block) => mask_block_hashes(viewer.backend, block),
             Update::Slot
             | Update::BookSnapshot(_)
             | Update::BookDelta { .. }

@@ -5,8 +5,7 @@ use mesa_storage::StateView;
 use mesa_types::{AccountId, Instruction, Transaction, TransactionId, WalletId};
 
 use super::{Credentials, build_forbidden_error};
-use crate::Node;
-use crate::backend::RpcResult;
+use crate::backend::{Backend, RpcResult};
 
 const OWNERS: &str = "its owner, a guardian or a participant";
 
@@ -14,7 +13,7 @@ const OWNERS: &str = "its owner, a guardian or a participant";
 pub(crate) struct Viewer<'a> {
     credentials: &'a Credentials,
     state: StateView<'a>,
-    pub(super) node: &'a dyn Node,
+    pub(super) backend: &'a Backend,
 }
 
 pub(super) fn require_access(
@@ -26,8 +25,8 @@ pub(super) fn require_access(
 }
 
 impl<'a> Viewer<'a> {
-    pub(super) fn new(credentials: &'a Credentials, state: StateView<'a>, node: &'a dyn Node) -> Self {
-        Self { credentials, state, node }
+    pub(super) fn new(credentials: &'a Credentials, state: StateView<'a>, backend: &'a Backend) -> Self {
+        Self { credentials, state, backend }
     }
 
     /// A trade key does not count, because a guardian may give that to a trading firm.

@@ -541,7 +541,7 @@ async fn lookup_with_a_wrong_key_does_not_name_the_sender() {
 /// owner, whose amounts depend on `count` too.
 async fn read_state_proofs(count: u64, wallet: u32) -> Vec<Value> {
     let fixture = start_fixture(build_private_config()).await;
-    fixture.chain.controls.lock().rules_version = Some(5);
+    fixture.chain.controls.lock().rules_version = Some(6);
     let Instruction::Transfer { leg, reference } = build_transfer(OWNER, count) else { unreachable!() };
     let trade_key = derive_key(77).get_public_key();
     let mut instructions = vec![build_guardians(&[GUARDIAN]), Instruction::GrantTradeKey { key: trade_key }];
@@ -576,4 +576,29 @@ async fn read_state_proofs(count: u64, wallet: u32) -> Vec<Value> {
 async fn state_proof_and_state_hash_depend_on_no_balance_hold_or_order() {
     assert_eq!(read_state_proofs(1, UNRELATED_WALLET).await, read_state_proofs(2, UNRELATED_WALLET).await);
     assert_ne!(read_state_proofs(1, PARTICIPANT).await, read_state_proofs(2, PARTICIPANT).await);
+}
+
+/// A validator of release 0.4.0 gives every client the participants' `stateHash`, and a client compares the two releases.
+#[tokio::test(flavor = "multi_thread")]
+async fn state_is_masked_from_the_first_block_of_rules_version_6() {
+    let fixture = start_fixture(build_private_config()).await;
+    let mut socket = open_socket_as(&fixture, Some(UNRELATED_WALLET)).await;
+    let mut participant_socket = open_socket_as(&fixture, Some(PARTICIPANT)).await;
+    let mut heights = Vec::new();
+    for rules_version in [5, 6] {
+        fixture.chain.controls.lock().rules_version = Some(rules_version);
+        fixture.chain.confirm_block(&[]);
+        let params = json!({"account": 0, "commitment": "confirmed"});
+        let actual = call_method(&mut socket, "getStateProof", params.clone()).await["result"].take();
+        let unmasked = call_method(&mut participant_socket, "getStateProof", params).await["result"].take();
+        assert_eq!(actual == unmasked, rules_version == 5, "rules version {rules_version}");
+        heights.push(actual["context"]["height"].clone());
+    }
+    for (height, is_masked) in heights.into_iter().zip([false, true]) {
+        let params = json!({"height": height, "commitment": "confirmed"});
+        let actual = call_method(&mut socket, "getBlock", params.clone()).await["result"]["value"].take();
+        let unmasked =
+            call_method(&mut participant_socket, "getBlock", params).await["result"]["value"].take();
+        assert_eq!(actual["stateHash"] != unmasked["stateHash"], is_masked, "height {height}");
+    }
 }
