@@ -454,8 +454,7 @@ fn node_that_does_not_prove_its_payment_stops_no_payout_that_two_others_confirm(
 }
 
 #[test]
-#[should_panic(expected = "an invented hold stops the payout")]
-fn known_issue_node_invents_a_hold_with_a_pruned_record() {
+fn one_node_can_neither_invent_nor_hide_a_hold_with_a_pruned_record() {
     let shell = Shell::start(4);
     shell.run_text("hold place --key alice --to carol --amount 900 --asset EUR --expires-in 1h");
     let record = shell.run_json("transfer --key alice --to bob --amount 1")["record"].take();
@@ -475,9 +474,37 @@ fn known_issue_node_invents_a_hold_with_a_pruned_record() {
     let command = format!("payout pay.csv --key alice --dry-run {since} --rpc {addresses}");
     shell.run_text(&command);
     let set_row_amount = |page: &mut Value| page["items"][0]["amount"] = json!("500");
-    proxies[0].set_faults(Faults { alteration: Some(("getHolds", set_row_amount)), ..faults });
+    let remove_holds = |page: &mut Value| page["items"] = json!([]);
+    let two_nodes = command.replace(&addresses, &format!("{},{}", proxies[0].address, proxies[1].address));
+    for proxy in &proxies[..2] {
+        write_list(&shell, "pay.csv", &["3,5,EUR,wage"]);
+        proxy.set_faults(Faults { alteration: Some(("getHolds", set_row_amount)), ..faults });
+        shell.run_text(&command);
+        // The one node that denies the hold may be the faulty one.
+        shell.assert_failure(&two_nodes, "line 2: live hold 0");
+        write_list(&shell, "pay.csv", &["3,900,EUR,wage"]);
+        proxy.set_faults(Faults { alteration: Some(("getHolds", remove_holds)), ..faults });
+        shell.assert_failure(&command, "line 2: live hold 0");
+        proxy.set_faults(faults);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a false amount of a hold stops the payout")]
+fn known_issue_node_gives_a_hold_the_amount_of_a_row() {
+    let shell = Shell::start(4);
+    shell.run_text(
+        "hold place --key alice --to carol --amount 900 --asset EUR --expires-in 1h --reference wage",
+    );
+    write_list(&shell, "pay.csv", &["3,5,EUR,wage"]);
+    let mut addresses = shell.cluster.list_rpc_addresses();
+    let proxy = Proxy::start(&addresses[0], None);
+    addresses[0] = proxy.address.clone();
+    let command = format!("payout pay.csv --key alice --dry-run --rpc {}", addresses.join(","));
+    shell.run_text(&command);
+    proxy.alter_values("getHolds", |page| page["items"][0]["amount"] = json!("500"));
     let error = String::from_utf8(shell.build_command(&command).output().unwrap().stderr).unwrap();
-    assert!(!error.contains("line 2: live hold 0"), "an invented hold stops the payout");
+    assert!(!error.contains("line 2: held for capture"), "a false amount of a hold stops the payout");
 }
 
 #[test]
