@@ -20,7 +20,7 @@ The tester also had an inner subtotal of two salaries of 1,234.56 paid. That sta
 
 **Isolated subtotals of prices, or with a round sum,** were examined again, and stay payments. 134.90, 245.95 and 380.85 could be refused because the sum is no price itself. But refunds of one or two items from a catalog have that shape: a model of this rule refused 10.5% of 2,000 such files with 10 rows and 5 prices, 2.9% with 10 prices, and 7.9% with 30 rows and 10 prices. And 1,234.57, 765.43 and 2,000.00 are also two shares of one rent, and the next tenant's. A true subtotal of unround amounts is rarely round.
 
-A model's second reading found that the code matches this, and that the argument holds for the amounts alone. It did not reproduce the percentages. The argument omits the other cells: an address that is filled down from the adjacent payee, or an empty cell, counts only for the sum of all preceding rows. Either could also end the exception for prices and round sums in `find_inner_sum_lines`. That is a small change, which was not built, and its refusals of correct files were not measured.
+A model's second reading found that the code matches this, and that the argument holds for the amounts alone. It did not reproduce the percentages. The argument omits the other cells: an address that is filled down from the adjacent payee, or an empty cell, counts only for the sum of all preceding rows. Either could also end the exception for prices and round sums in `find_inner_sum_lines`. It was not built, because correct files have those cells too: two refunds to one customer, or one row without a reference. In a model of that rule with 2,000 files of refunds for one or two items each, it refused 18 more with 10 rows, 5 prices and an empty cell in a tenth of the rows, and 3 more with 10 prices. It refused 40 more with 5 prices if a fifth of the rows repeat the preceding payee, and 27 more with 30 rows, 10 prices and both.
 
 **Tests.** `subtotals_after_a_group_of_one_row_are_refused`, `label_word_or_sum_alone_is_a_payment`, `total_row_with_an_unknown_label_and_its_own_address_is_refused`, `few_files_have_an_inner_sum_by_chance`.
 
