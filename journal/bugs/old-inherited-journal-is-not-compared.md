@@ -1,11 +1,13 @@
-# A payout's journal that release 0.4.0 has inherited is never compared
+# A payout's journal that release 0.4.0 has inherited was never compared
 
-**Found by** a model tester of the clients. It is open.
+**Found by** a model tester of the clients.
 
 **Symptom.** A payout of 0.4.0 is killed, another program repeats two paid rows, and the chain is recovered. Release 0.4.0 then inherits the journal, with `payout --dry-run`. After the upgrade, the rerun succeeds without a report or a warning. If the new release inherits that journal, it reports both rows.
 
-**Cause.** That `inherited` record has neither `comparison` nor `end_height`, so `check_earlier_runs` has no start for its search, and returns no rows.
+**Cause.** That `inherited` record has no compared height, so `check_earlier_runs` had no start for its search, and returned no rows.
 
-**Proposed fix, not tried.** Rebuild `comparison` with `restore_comparison` from the predecessor's journal, which remains in the state directory, and warn if that is gone. A warning for every such record would also hit payouts that were complete before the recovery, because the record does not distinguish them.
+**Fix.** `inherited` has the fields of 0.4.0 again, and the position is a record of its own, `inherited_comparison`. A run that finds the first without the second builds it from the ended chain's journal, which remains in the state directory. So one path serves a new journal, one of 0.4.0, and a kill between the two records. If the ended chain's journal is gone, each run warns until the payout is complete. A run's skipped rows have their own record, `skipped`.
 
-**Test.** `known_issue_journal_inherited_by_release_0_4_0_is_never_compared`. It removes `comparison` from a new journal, and does not run 0.4.0.
+**Limit.** If 0.4.0 has also sent rows on the successor, that chain is compared from the start of its last run, as for any journal of 0.4.0.
+
+**Tests.** `journal_inherited_by_release_0_4_0_is_compared` and `journal_inherited_by_release_0_4_0_warns_without_the_ended_chains_journal` remove the second record from a new journal. The first was also run once with the program of 0.4.0 for the interrupted payout and the dry run. It then failed without the fix, and passed with it.

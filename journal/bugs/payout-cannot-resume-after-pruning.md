@@ -21,6 +21,6 @@ An edited file still fails, because no run has searched the pruned blocks for it
 
 **Cause.** The first record claimed that no payment below its height matches an unpaid row, which became true only with the second.
 
-**Fix.** A run that skips rows writes both in one `inherited` record. Writing the rows first was rejected, because rows without decisions mark a journal of version 1.
+**Fix.** A run that skips rows writes both in one `skipped` record. Writing the rows first was rejected, because rows without decisions mark a journal of version 1.
 
 **Test.** `payout_that_stops_after_its_first_record_pays_no_skipped_row_after_pruning`.

@@ -19,9 +19,20 @@ A payment between two runs counts for five days after the last paid row, which i
 
 | Symptom | Cause | Fix | Test |
 | --- | --- | --- | --- |
-| After a disaster recovery, the rerun compared no inherited row, and did not warn | The successor's journal had no compared height | The `inherited` record has that position, and the number of rows that a complete run had paid. The rerun searches the archive from there, and the whole successor | `unfinished_payout_reports_the_repetitions_on_both_chains_once` |
+| After a disaster recovery, the rerun compared no inherited row, and did not warn | The successor's journal had no compared height | The `inherited_comparison` record has that position, and the number of rows that a complete run had paid. The rerun searches the archive from there, and the whole successor | `unfinished_payout_reports_the_repetitions_on_both_chains_once` |
 | A rerun on a pruned node warned and failed. The next one, on an archive, reported nothing | The first had journaled the skipped blocks as compared | Only a run that passes its checks does so | `failed_run_on_a_pruned_node_leaves_the_comparison_to_the_next` |
 
 **Limits.** The first run after a recovery applies no bound of five days, because slots of two chains are not comparable, so it may report a later, intended payment once. If the archive cannot serve the search, the run warns and continues.
-A run that continues on a pruned node also omits the retained blocks before its start, with the warning. Searching from the first retained block was not built, because the node may prune it during the search, which would fail the run.
-The test is `known_issue_rerun_after_pruning_omits_a_retained_repetition`.
+
+## Retained blocks after a pruned one
+
+**Symptom.** A rerun whose last compared block was pruned warned, and also omitted a repetition in a retained block.
+
+**Cause.** It skipped all blocks up to its own start, because a node may prune its first retained block during a search, which would have failed the run.
+
+**Fix.** The run finds the first retained height by bisection, and searches from there. If that is pruned meanwhile, it starts again, at most twice. After any other error it warns and continues, as before.
+A report fails the run, and the next may list an archive. So `compared_range` journals only the searched heights, which keeps the report from repeating and leaves the pruned blocks open.
+
+**Cost.** One header request per doubling of the blocks since the stop.
+
+**Test.** `rerun_after_pruning_reports_a_retained_repetition_once`. No test prunes during the search.

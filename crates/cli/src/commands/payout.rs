@@ -17,8 +17,9 @@ use crate::payout::earlier_chains::EarlierChains;
 use crate::payout::earlier_payments::{
     EarlierPayment, NodeCache, Search, Transfer, find_first_height, is_pruned,
 };
+use crate::payout::earlier_runs::check_earlier_runs;
 use crate::payout::file_arguments::FileArguments;
-use crate::payout::later_payments::{Checkpoint, LaterPayments, check_earlier_runs};
+use crate::payout::later_payments::{Checkpoint, LaterPayments};
 use crate::payout::node_searches::{UnconfirmedSearch, check_node_count, find_latest_slot, retry_search};
 use crate::payout::own_transactions::NonceBounds;
 use crate::payout::payment_ids::check_identifiers;
@@ -225,6 +226,7 @@ impl<'a> Payout<'a> {
         let id = self.arguments.id.as_deref();
         let mut journal = state.open_payout(payer, id.unwrap_or(&path.canonicalize()?.to_string_lossy()))?;
         journal.inherit_payout(self.sender.get_client(), state, payer).await?;
+        journal.inherit_comparison(self.sender.get_client(), state, payer)?;
         if id.is_none() && !journal.get_state().has_begun() {
             journal.import_payout_journal(&path.with_added_extension("journal"), payer)?;
         }
@@ -580,7 +582,7 @@ impl<'a> Payout<'a> {
         state.end_interrupted(wallet).await?;
         let action = select_action(&self.sender, journal.get_state()).await?;
         journal.resolve_transactions(wallet, action, Commitment::Confirmed).await?;
-        let (paid, is_compared) =
+        let (paid, resume_height) =
             check_earlier_runs(&self.sender, &self.node_cache, &self.rows, journal).await?;
         let (Plan { transfers, skipped, decisions }, _, checkpoint) =
             self.plan_transfers(journal.get_state(), choices).await?;
@@ -590,12 +592,11 @@ impl<'a> Payout<'a> {
         // One record, because a later run may not repeat the search that found the skipped rows.
         journal.append_record(match skipped.is_empty() {
             true => Record::Decisions(decisions),
-            false => {
-                Record::Inherited { entries: Entry::from_attempts(skipped), decisions, comparison: None }
-            }
+            false => Record::Skipped { entries: Entry::from_attempts(skipped), decisions },
         })?;
-        if !is_compared {
-            journal.append_record(Record::Compared(checkpoint.end_height))?;
+        // A run that fails its checks leaves the pruned blocks to a later one, which may list an archive.
+        if let Some(height) = resume_height {
+            journal.append_record(Record::Compared(height.min(checkpoint.end_height)))?;
         }
         // After an interruption, this stops a run that has the file's directory but not the journal.
         write_results(

@@ -1,19 +1,22 @@
 //! Extends a payout's search for earlier payments to the chains that disaster recoveries have ended.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, ensure};
+use futures_util::StreamExt;
 use mesa_api::ReadOptions;
-use mesa_api::methods::FindHeight;
+use mesa_api::methods::{FindHeight, GetTransactionByNonce};
 use mesa_client::Client;
-use mesa_types::Slot;
+use mesa_types::{Slot, WalletId};
 
 use super::earlier_payments::{
-    COPY_PERIOD_MS, EarlierPayment, HoldHistory, NodeCache, Search, find_first_height, verify_since_height,
+    CONCURRENT_PROOFS, COPY_PERIOD_MS, EarlierPayment, HoldHistory, NodeCache, Search,
+    decode_captured_hold_id, find_first_height, verify_since_height,
 };
 use super::own_transactions::{NonceBounds, OwnTransactions};
 use super::payment_ids::split_payment_id;
 use crate::wallet::account_history::MAX_LAG_BLOCKS;
+use crate::wallet::execution_report::check_against_proof;
 use crate::wallet::journal::Cutoff;
 
 /// What the earlier chains add to a search.
@@ -21,6 +24,8 @@ use crate::wallet::journal::Cutoff;
 pub struct EarlierChains {
     /// Oldest first.
     payments: Vec<EarlierPayment>,
+    /// The holds with a record that were live at the end of their chain.
+    live_holds: Vec<EarlierPayment>,
     holds: HoldHistory,
     /// Whether an archive was searched. No validator confirms that it omitted nothing.
     pub has_used_archive: bool,
@@ -35,9 +40,7 @@ impl EarlierChains {
     ) -> anyhow::Result<Self> {
         let (mut result, payer) = (Self::default(), search.sender.wallet.get_id());
         let now_ms = jiff::Timestamp::now().as_millisecond().unsigned_abs();
-        let row_ids = HashSet::<_>::from_iter(
-            search.transfers.iter().filter_map(|transfer| transfer.row.payment_id.as_deref()),
-        );
+        let row_ids = collect_row_ids(search);
         for (client, first_height) in list_chains(search, cutoffs).await?.iter().rev() {
             let Some(wallet) = client.get_verified_final_wallet(payer).await?.value else { continue };
             let search = Search {
@@ -73,7 +76,12 @@ impl EarlierChains {
                     Some((get_generation(client), std::mem::take(&mut earlier.height)));
                 if !earlier.is_live_hold {
                     result.payments.push(earlier);
-                } else if earlier.has_unknown_reference && !row_ids.is_empty()
+                    continue;
+                }
+                if !earlier.has_unknown_reference {
+                    result.live_holds.push(earlier.clone());
+                }
+                if earlier.has_unknown_reference && !row_ids.is_empty()
                     || split_payment_id(&earlier.payment.reference)
                         .is_some_and(|(_, id)| row_ids.contains(id))
                 {
@@ -110,6 +118,66 @@ impl EarlierChains {
     pub fn list_with(&self, later_payments: Vec<EarlierPayment>) -> Vec<EarlierPayment> {
         self.payments.iter().cloned().chain(later_payments).collect()
     }
+
+    /// Returns the payments of the earlier chains, and then their holds that `later_payments` show as live.
+    pub fn list_with_live_holds(&self, later_payments: &[EarlierPayment]) -> Vec<EarlierPayment> {
+        let later_holds = later_payments.iter().filter(|later| later.is_live_hold);
+        let hold_ids = HashSet::<_>::from_iter(later_holds.map(|hold| hold.nonce));
+        self.list_with(
+            self.live_holds.iter().filter(|hold| hold_ids.contains(&hold.nonce)).cloned().collect(),
+        )
+    }
+}
+
+/// Returns the proven reference of the hold of `payer` with `hold_id`, if the chain of `archive` or an earlier one has it.
+async fn prove_hold_reference(mut archive: Client, payer: WalletId, hold_id: u64) -> Option<String> {
+    let method = GetTransactionByNonce { wallet: payer, nonce: hold_id };
+    loop {
+        match archive.read_stored(&method, ReadOptions::FINALIZED).await {
+            Ok(response) => {
+                // Only the transaction's bytes prove its nonce and its reference.
+                let record = response.value.filter(|record| !record.transaction.0.is_empty())?;
+                return check_against_proof(&archive, &record).await.ok().map(|()| record.reference);
+            }
+            Err(error) if archive.is_before_genesis(&error) => {
+                archive = archive.connect_predecessor().await.ok()??
+            }
+            Err(_) => return None,
+        }
+    }
+}
+
+/// Gives each capture of an inherited hold in `payments` the reference that an old archive proves. The others keep their
+/// unknown reference, which matches any of the rows of `search`.
+pub async fn restore_hold_references(search: &Search<'_>, payments: &mut Vec<EarlierPayment>) {
+    let get_hold_id = |capture: &EarlierPayment| {
+        decode_captured_hold_id(
+            &capture.record.as_ref().filter(|_| capture.has_unknown_reference)?.transaction,
+        )
+    };
+    let hold_ids = HashSet::<_>::from_iter(payments.iter().filter_map(get_hold_id));
+    if hold_ids.is_empty() || search.transfers.is_empty() {
+        return;
+    }
+    let Ok(Some(archive)) = search.client.connect_predecessor().await else { return };
+    let payer = search.sender.wallet.get_id();
+    let prove_reference =
+        async |hold_id| (hold_id, prove_hold_reference(archive.clone(), payer, hold_id).await);
+    let lookups = futures_util::stream::iter(hold_ids).map(prove_reference);
+    let references: HashMap<_, _> = lookups.buffer_unordered(CONCURRENT_PROOFS).collect().await;
+    let row_ids = collect_row_ids(search);
+    payments.retain_mut(|earlier| {
+        let Some(reference) = get_hold_id(earlier).and_then(|hold_id| references[&hold_id].as_ref()) else {
+            return true;
+        };
+        (earlier.payment.reference, earlier.has_unknown_reference) = (reference.clone(), false);
+        earlier.capture.take_if(|capture| capture.reference == *reference);
+        !earlier.has_other_terms || split_payment_id(reference).is_some_and(|(_, id)| row_ids.contains(id))
+    });
+}
+
+fn collect_row_ids<'a>(search: &Search<'a>) -> HashSet<&'a str> {
+    search.transfers.iter().filter_map(|transfer| transfer.row.payment_id.as_deref()).collect()
 }
 
 fn get_generation(client: &Client) -> usize {

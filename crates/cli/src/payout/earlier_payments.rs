@@ -28,7 +28,7 @@ use crate::wallet::sender::Sender;
 
 /// How long a list is recognized without its references: over a long weekend, but not until a weekly payout.
 pub const COPY_PERIOD_MS: u64 = 5 * 24 * 3_600_000;
-const CONCURRENT_PROOFS: usize = 16;
+pub const CONCURRENT_PROOFS: usize = 16;
 const CONCURRENT_HOLD_LOOKUPS: usize = 64;
 
 /// A row with its accounts.
@@ -161,7 +161,12 @@ fn get_captured_hold_id(posting: &Posting<'_>) -> Option<u64> {
     if posting.kind != "capture_hold" || posting.amount > 0 {
         return None;
     }
-    match Transaction::decode(&posting.record.transaction.0).ok()?.body.instruction {
+    decode_captured_hold_id(&posting.record.transaction)
+}
+
+/// Returns the id of the hold that `transaction` captures.
+pub fn decode_captured_hold_id(transaction: &Base64) -> Option<u64> {
+    match Transaction::decode(&transaction.0).ok()?.body.instruction {
         Instruction::CaptureHold { hold_id, .. }
         | Instruction::CaptureHoldPart { hold_id, .. }
         | Instruction::CaptureHoldWithReference { hold_id, .. } => Some(hold_id),
@@ -430,8 +435,8 @@ impl<'a> Search<'a> {
         self.date_payments(payments, false).await
     }
 
-    /// Lists the proven payments from the first height on that any of the asked nodes shows, oldest first. It needs no
-    /// stake, because a run whose rows are all confirmed may list less.
+    /// Lists the live holds, and the proven payments from the first height on, that any of the asked nodes shows, oldest
+    /// first. It needs no stake, because a run whose rows are all confirmed may list less.
     pub async fn list_new_payments(&self) -> anyhow::Result<Vec<EarlierPayment>> {
         // Most of these histories have only the payout's own transactions, which are proven already.
         let mut payments = self.search_history(false, |_| Ok(())).await?;
@@ -444,7 +449,6 @@ impl<'a> Search<'a> {
                 searches => searches?.extend_payments(&mut payments),
             }
         }
-        payments.retain(|payment| payment.height >= self.first_height);
         self.date_payments(payments, true).await
     }
 

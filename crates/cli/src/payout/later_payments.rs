@@ -1,25 +1,24 @@
 //! Continues a payout's search through the blocks that follow it.
 
-use std::collections::HashMap;
-
 use anyhow::{Context, bail, ensure};
 use mesa_api::{ReadOptions, Response, TransactionRecord};
 use mesa_client::ClientError;
-use mesa_types::{Instruction, SequenceId, Slot};
+use mesa_types::{SequenceId, Slot};
 
 use super::duplicates::{format_conflicts, has_later_match, list_conflicts};
-use super::earlier_chains::EarlierChains;
-use super::earlier_payments::{COPY_PERIOD_MS, EarlierPayment, NodeCache, Search, Transfer, is_pruned};
+use super::earlier_chains::restore_hold_references;
+use super::earlier_payments::{EarlierPayment, NodeCache, Search, Transfer};
 use super::node_searches::retry_search;
 use super::own_transactions::{NonceBounds, RunningPayout};
 use super::results::find_last_paid_slot;
-use crate::wallet::journal::{FinalOutcome, Journal, JournalState, Record, RowKey};
+use crate::wallet::journal::{Journal, JournalState, Record};
 use crate::wallet::sender::Sender;
 
-const SEARCH_ERROR: &str = "cannot search the payments of another payer";
+pub const SEARCH_ERROR: &str = "cannot search the payments of another payer";
 
-/// Returns a proven height after the end slot of `search`, and the payments up to at least there. The search must have a row.
-async fn search_new_blocks(search: &Search<'_>) -> anyhow::Result<(u64, Vec<EarlierPayment>)> {
+/// Returns a proven height after the end slot of `search`, and the payments up to at least there, with the live holds of
+/// any height. The search must have a row.
+pub async fn search_new_blocks(search: &Search<'_>) -> anyhow::Result<(u64, Vec<EarlierPayment>)> {
     let search_blocks = async || {
         // So no validator can make the next search skip a block.
         let end =
@@ -43,95 +42,24 @@ fn check_unpaid_rows(unpaid: &[Transfer<'_>], payments: &[EarlierPayment]) -> an
     Ok(())
 }
 
-/// Reports the `paid` rows that match one of `payments`, which are complete below `end_height`, and then fails.
-fn check_paid_rows(
-    paid: &[Transfer<'_>],
-    payments: &[EarlierPayment],
-    end_height: u64,
+/// Reports the `conflicts` of paid rows, journals the `records` of their comparison, and fails if there was a conflict.
+pub fn report_repetitions(
+    conflicts: &[(u64, String)],
+    records: impl IntoIterator<Item = Record>,
     journal: &mut Journal,
 ) -> anyhow::Result<()> {
-    let conflicts = list_conflicts(paid, payments);
-    // No later run repeats this report once the record is durable, so it is complete and comes first.
-    for (line, payment) in &conflicts {
+    // No later run repeats this report once the records are durable, so it is complete and comes first.
+    for (line, payment) in conflicts {
         eprintln!("May be paid twice: line {line}: {payment}");
     }
-    journal.append_record(Record::Compared(end_height))?;
+    records.into_iter().try_for_each(|record| journal.append_record(record))?;
     ensure!(
         conflicts.is_empty(),
         "{} rows that this payout paid may be paid twice, because another payer made a matching payment meanwhile:{}",
         conflicts.len(),
-        format_conflicts(&conflicts)
+        format_conflicts(conflicts)
     );
     Ok(())
-}
-
-/// Whether a payment in `slot` can repeat a row of a stopped run whose last row has `paid_slot`. A later payment may be
-/// next week's.
-fn is_in_copy_period(slot: Slot, paid_slot: Slot, slot_duration_ms: u64) -> bool {
-    slot.0 <= paid_slot.0 + COPY_PERIOD_MS / slot_duration_ms
-}
-
-/// Returns the `rows` that the earlier runs of an unfinished payout have paid, and false if pruning has prevented their
-/// comparison. Fails once if another payer has also paid one of them. Every transaction of `journal` must have its ending.
-pub async fn check_earlier_runs<'r>(
-    sender: &Sender,
-    node_cache: &NodeCache,
-    rows: &'r [(u64, RowKey)],
-    journal: &mut Journal,
-) -> anyhow::Result<(Vec<Transfer<'r>>, bool)> {
-    let (client, journal_state) = (sender.get_client(), journal.get_state());
-    let (cutoff, paid_slot) = (journal_state.earlier_compared_cutoff, find_last_paid_slot(journal_state));
-    let first_height =
-        cutoff.map(|_| 1).or(journal_state.compared_height).or(journal_state.decisions.end_height);
-    let Some(first_height) = first_height else { return Ok((Vec::new(), true)) };
-    let lines = HashMap::<_, _>::from_iter(rows.iter().map(|(line, row)| (row, *line)));
-    let attempts = journal_state.list_instructions(|_, _| true)?;
-    let paid = Vec::from_iter(attempts[journal_state.completed_attempt_count..].iter().filter_map(
-        |(attempt, instruction)| match (&attempt.ending, instruction) {
-            (Some(FinalOutcome::Applied { .. }), Instruction::Transfer { leg, .. }) => {
-                let (row, line) = lines.get_key_value(attempt.row.as_ref()?)?;
-                Some(Transfer { line: *line, row, leg: *leg })
-            }
-            _ => None,
-        },
-    ));
-    if paid.is_empty() {
-        return Ok((paid, true));
-    }
-    let latest = client.get_verified_catalog(ReadOptions::FINALIZED).await.context(SEARCH_ERROR)?.context;
-    let end_slot = paid_slot.unwrap_or_default().max(latest.slot);
-    let search = Search::new(sender, node_cache, &paid, journal_state, first_height, end_slot);
-    if is_pruned(client, first_height, search.options).await {
-        eprintln!(
-            "Warning: the listed nodes have pruned height {first_height}, so the {} rows that earlier runs paid \
-             were not compared with the payments since then",
-            paid.len()
-        );
-        return Ok((paid, false));
-    }
-    let (end_height, mut payments) = search_new_blocks(&search).await?;
-    if let Some(cutoff) = cutoff {
-        // An archive may lack those blocks for good.
-        match EarlierChains::search_chains(&search, &[Some(cutoff)], u64::MAX).await {
-            Ok(earlier) => payments = earlier.list_with(payments),
-            Err(error) => eprintln!(
-                "Warning: the {} rows that earlier runs paid were not compared with the payments before the \
-                 recovery: {error:#}",
-                paid.len()
-            ),
-        }
-        payments.retain(|payment| !payment.is_before(cutoff));
-    }
-    if let Some(paid_slot) = paid_slot {
-        let slot_duration_ms = client.get_genesis().genesis.slot_duration_ms;
-        payments.retain(|payment| {
-            payment
-                .record
-                .as_ref()
-                .is_some_and(|record| is_in_copy_period(record.slot, paid_slot, slot_duration_ms))
-        });
-    }
-    check_paid_rows(&paid, &payments, end_height, journal).map(|()| (paid, true))
 }
 
 /// A state of the payer at which a search ends.
@@ -276,13 +204,11 @@ impl<'a> LaterPayments<'a> {
                 .await?;
         let list_from =
             |height| Vec::from_iter(payments.iter().filter(|payment| payment.height >= height).cloned());
+        let mut repetitions = list_from(compared_height);
+        restore_hold_references(&Search { transfers: paid, ..search }, &mut repetitions).await;
         self.checked_height = end_height.max(checked_height);
-        check_paid_rows(
-            paid,
-            &list_from(compared_height),
-            self.checked_height.max(compared_height),
-            journal,
-        )?;
+        let record = Record::Compared(self.checked_height.max(compared_height));
+        report_repetitions(&list_conflicts(paid, &repetitions), [record], journal)?;
         check_unpaid_rows(unpaid, &list_from(checked_height))
     }
 
@@ -321,19 +247,5 @@ impl<'a> LaterPayments<'a> {
         let found = search.list_all_payments(bounds).await.context(SEARCH_ERROR)?;
         let later = found.into_iter().filter(|payment| payment.height >= search.first_height);
         Ok(self.payments.iter().cloned().chain(later).collect())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn repetition_counts_until_five_days_after_the_last_paid_row() {
-        for (slot_duration_ms, last_slot) in [(10, 43_201_000), (400, 1_081_000)] {
-            let results = [999, last_slot, last_slot + 1]
-                .map(|slot| is_in_copy_period(Slot(slot), Slot(1000), slot_duration_ms));
-            assert_eq!(results, [true, true, false]);
-        }
     }
 }

@@ -9,6 +9,7 @@ mod dates;
 pub mod duplicates;
 pub mod earlier_chains;
 pub mod earlier_payments;
+pub mod earlier_runs;
 pub mod file_arguments;
 mod ignored;
 pub mod later_payments;

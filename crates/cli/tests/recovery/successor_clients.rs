@@ -26,7 +26,7 @@ use crate::support::*;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 /// A block this far below the last one is proven by a confirmation, and not by a link to the last one.
 const CONFIRMATION_DISTANCE: u64 = 70;
-const DOUBLE_PAYMENT_REPORT: &str = "May be paid twice: line 2:";
+const COMPARISON_WARNING: &str = "were not compared";
 
 /// A `mesa archive` process for the `predecessor` directory that a recovery wrote.
 pub struct SealedArchive {
@@ -410,37 +410,92 @@ fn recover_unfinished_payout(command: &str, check_successor: impl FnOnce(Shell, 
     check_successor(shell.with_archives(&[&archive.address]), report);
 }
 
-/// Runs that payout again, and returns its standard error. It must succeed or report a double payment.
-fn rerun_payout(shell: &Shell) -> String {
+/// Runs that payout again twice. Only the first run must report a double payment, of line 2 alone, with `expected`.
+#[track_caller]
+fn assert_reported_once(shell: &Shell, expected: &str) {
     let output = shell.build_command("payout pay.csv --trust-old-archive").output().unwrap();
     let message = String::from_utf8(output.stderr).unwrap();
-    assert!(output.status.success() || message.contains(DOUBLE_PAYMENT_REPORT), "{message}");
-    message
+    let reports = Vec::from_iter(message.lines().filter_map(|line| line.strip_prefix("May be paid twice: ")));
+    assert!(
+        !output.status.success()
+            && matches!(reports[..], [report] if report.starts_with("line 2:") && report.contains(expected)),
+        "{message}"
+    );
+    assert_no_report(shell);
+}
+
+/// Runs that payout again. It must succeed without a warning about its comparison.
+#[track_caller]
+fn assert_no_report(shell: &Shell) {
+    let output = shell.build_command("payout pay.csv --trust-old-archive").output().unwrap();
+    let message = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success() && !message.contains(COMPARISON_WARNING), "{message}");
+}
+
+/// Runs `hold action` as the recipient of the hold that `report` has placed.
+fn close_hold(shell: &Shell, action: &str, report: &Value) {
+    shell.run_json(&format!(
+        "hold {action} --key wallets/bob.json --from 1 --id {}",
+        report["record"]["nonce"]
+    ));
 }
 
 #[test]
-#[should_panic(expected = "the rerun reports the capture of a hold with another reference")]
-fn known_issue_rerun_after_a_recovery_reports_an_unrelated_capture() {
+fn rerun_after_a_recovery_reports_no_unrelated_capture() {
     recover_unfinished_payout("hold place --expires-in 1h --reference HOTEL", |shell, report| {
-        let hold_id = &report["record"]["nonce"];
-        shell.run_json(&format!("hold capture --key wallets/bob.json --from 1 --id {hold_id}"));
-        let is_reported = rerun_payout(&shell).contains(DOUBLE_PAYMENT_REPORT);
-        assert!(!is_reported, "the rerun reports the capture of a hold with another reference");
+        close_hold(&shell, "capture", &report);
+        assert_no_report(&shell);
     });
 }
 
 #[test]
-#[should_panic(expected = "the rerun omits the live hold that repeats line 2")]
-fn known_issue_rerun_after_a_recovery_omits_a_live_hold() {
+fn rerun_after_a_recovery_reports_a_capture_with_the_reference_of_its_hold() {
+    recover_unfinished_payout("hold place --expires-in 1h --reference RENT", |shell, report| {
+        close_hold(&shell, "capture", &report);
+        assert_reported_once(&shell, r#"with reference "RENT" by transaction"#);
+    });
+}
+
+#[test]
+fn rerun_after_a_recovery_reports_a_live_hold() {
     recover_unfinished_payout("hold place --expires-in 1h --reference RENT", |shell, _| {
-        let is_reported = rerun_payout(&shell).contains(DOUBLE_PAYMENT_REPORT);
-        assert!(is_reported, "the rerun omits the live hold that repeats line 2");
+        assert_reported_once(&shell, "held for capture");
     });
 }
 
 #[test]
-#[should_panic(expected = "the failed run has ended the comparison of line 2")]
-fn known_issue_archive_outage_ends_the_comparison_of_paid_rows() {
+fn rerun_after_a_recovery_reports_no_voided_hold() {
+    recover_unfinished_payout("hold place --expires-in 1h --reference RENT", |shell, report| {
+        close_hold(&shell, "void", &report);
+        assert_no_report(&shell);
+    });
+}
+
+#[test]
+fn rerun_after_a_recovery_reports_neither_a_confirmed_hold_nor_the_capture_of_another_id() {
+    let mut first = start_validator();
+    let shell = Shell::new(&first);
+    let place_hold = |arguments: &str| {
+        shell
+            .run_json(&format!("hold place --to 2 --asset EUR --expires-in 1h --state-dir other {arguments}"))
+    };
+    place_hold("--amount 2 --reference RENT");
+    let text = "wallet,amount,asset,reference,payment_id\n2,2,EUR,RENT,P-1\n";
+    std::fs::write(shell.directory.join("pay.csv"), text).unwrap();
+    shell.interrupt_command("payout pay.csv --pay-again");
+    let report = place_hold("--amount 9 --reference id=P-2");
+    let directory = write_successor(&mut first, "second");
+    let _second = first.start_successor("second");
+    let archive = SealedArchive::start(&directory, &directory, &[]).unwrap();
+    let shell = shell.with_archives(&[&archive.address]);
+    shell.interrupt_command("payout pay.csv");
+    // The next run compares only this chain.
+    close_hold(&shell, "capture", &report);
+    assert_no_report(&shell);
+}
+
+#[test]
+fn run_that_fails_in_an_archive_outage_leaves_the_comparison_to_the_next() {
     recover_unfinished_payout("transfer --reference RENT", |shell, _| {
         let refuse_history = |_: &str, request: &mut Value| {
             let error = mesa_client::api::RpcError::new(ErrorCode::Forbidden, "the history is withheld");
@@ -452,36 +507,57 @@ fn known_issue_archive_outage_ends_the_comparison_of_paid_rows() {
         // The search for the unpaid row needs the archive too, so the run fails.
         shell.write_payout("pay.csv", &["RENT", "SALARY"]);
         shell.with_archives(&[&proxy.address]).assert_failure("payout pay.csv", "the history is withheld");
-        let is_reported = rerun_payout(&shell).contains(DOUBLE_PAYMENT_REPORT);
-        assert!(is_reported, "the failed run has ended the comparison of line 2");
+        assert_reported_once(&shell, "paid at");
     });
 }
 
 #[test]
-#[should_panic(expected = "the rerun neither compares line 2 nor warns")]
-fn known_issue_journal_inherited_by_release_0_4_0_is_never_compared() {
+fn run_that_completes_without_the_archive_leaves_the_comparison_to_the_next() {
     recover_unfinished_payout("transfer --reference RENT", |shell, _| {
         shell.run_json("payout pay.csv --dry-run");
-        let list_paths = |path: PathBuf| std::fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
-        let mut journals = list_paths(shell.directory.join("state"))
-            .filter(|path| path.is_dir())
-            .flat_map(list_paths)
-            .filter_map(|path| Some((std::fs::read_to_string(&path).ok()?, path)));
-        let (text, path) = journals.find(|(text, _)| text.contains(r#"{"inherited":"#)).unwrap();
-        // Release 0.4.0 writes that record without `comparison`.
-        let remove_comparison = |line: &str| {
-            let mut record: Value = serde_json::from_str(line).unwrap();
-            if let Some(Value::Object(fields)) = record.get_mut("inherited") {
-                fields.remove("comparison").unwrap();
-            }
-            format!("{record}\n")
-        };
-        std::fs::write(path, String::from_iter(text.lines().map(remove_comparison))).unwrap();
-        let message = rerun_payout(&shell);
-        assert!(
-            message.contains(DOUBLE_PAYMENT_REPORT) || message.contains("were not compared"),
-            "the rerun neither compares line 2 nor warns"
-        );
+        // Line 3 matches that transfer too, but is confirmed against it.
+        let text = "wallet,amount,asset,reference\n2,2,EUR,RENT\n2,2,EUR,RENT\n";
+        std::fs::write(shell.directory.join("pay.csv"), text).unwrap();
+        let mut command = shell.build_command("payout pay.csv --pay-again=3");
+        let output = command.env_remove("MESA_OLD_ARCHIVE").output().unwrap();
+        let message = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success() && message.contains(COMPARISON_WARNING), "{message}");
+        assert_reported_once(&shell, "paid at");
+    });
+}
+
+/// Inherits the journal of that payout as release 0.4.0 does, and returns the path of the ended chain's journal.
+fn inherit_without_comparison(shell: &Shell) -> PathBuf {
+    shell.run_json("payout pay.csv --dry-run");
+    let list_paths = |path: PathBuf| std::fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
+    let (new_journals, old_journals): (Vec<_>, Vec<_>) = list_paths(shell.directory.join("state"))
+        .filter(|path| path.is_dir())
+        .flat_map(list_paths)
+        .filter_map(|path| Some((std::fs::read_to_string(&path).ok()?, path)))
+        .filter(|(text, _)| text.contains("pay.csv"))
+        .partition(|(text, _)| text.contains(r#"{"inherited":"#));
+    let (text, path) = &new_journals[0];
+    let lines = text.split_inclusive('\n').filter(|line| !line.starts_with(r#"{"inherited_comparison":"#));
+    std::fs::write(path, String::from_iter(lines)).unwrap();
+    old_journals[0].1.clone()
+}
+
+#[test]
+fn journal_inherited_by_release_0_4_0_is_compared() {
+    recover_unfinished_payout("transfer --reference RENT", |shell, _| {
+        inherit_without_comparison(&shell);
+        assert_reported_once(&shell, "paid at");
+    });
+}
+
+#[test]
+fn journal_inherited_by_release_0_4_0_warns_without_the_ended_chains_journal() {
+    recover_unfinished_payout("transfer --reference RENT", |shell, _| {
+        std::fs::remove_file(inherit_without_comparison(&shell)).unwrap();
+        let output = shell.build_command("payout pay.csv").output().unwrap();
+        let message = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success() && message.contains(COMPARISON_WARNING), "{message}");
+        assert_no_report(&shell);
     });
 }
 

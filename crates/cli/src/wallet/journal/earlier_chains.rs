@@ -24,15 +24,22 @@ pub struct ArchivedTransaction<'a> {
 }
 
 impl JournalState {
-    /// Returns the `comparison` of the [`Record::Inherited`] with `paid_entries`. This journal's chain has `generation`.
-    fn restore_comparison(&self, paid_entries: &[Entry], generation: usize) -> (usize, Option<Cutoff>) {
+    /// Builds the [`Record::InheritedComparison`] of a later chain's `inherited` attempts. This journal's chain has
+    /// `generation`.
+    fn build_comparison(&self, inherited: &[Attempt], generation: usize) -> Record {
         let completed_attempts = self.attempts[..self.completed_attempt_count].iter();
         let completed_rows = HashSet::<_>::from_iter(completed_attempts.map(|attempt| &attempt.row));
+        let pending_cutoff = (self.pending_comparison.as_ref())
+            .filter(|pending| pending.attempt_indexes.start == self.completed_attempt_count)
+            .map(|pending| pending.cutoff);
         let height = self.compared_height.or(self.decisions.end_height);
-        (
-            paid_entries.iter().take_while(|entry| completed_rows.contains(&entry.row)).count(),
-            self.earlier_compared_cutoff.or(height.map(|height| Cutoff::EarlierChain { generation, height })),
-        )
+        Record::InheritedComparison {
+            completed_count: inherited
+                .iter()
+                .take_while(|attempt| completed_rows.contains(&attempt.row))
+                .count(),
+            cutoff: pending_cutoff.or(height.map(|height| Cutoff::EarlierChain { generation, height })),
+        }
     }
 
     /// Returns the current decisions, with those under which the rows were sent that `paid_entries` lacks. Each
@@ -134,10 +141,43 @@ impl Journal {
             if earlier.path.extension() == Some(super::PENDING_EXTENSION.as_ref()) {
                 self.mark_pending(state)?;
             }
-            let comparison = Some(earlier.journal_state.restore_comparison(&entries, generation));
-            self.append_record(Record::Inherited { entries, decisions, comparison })?;
+            self.append_record(Record::Inherited { entries, decisions })?;
             earlier.mark_reported(state);
             break;
+        }
+        Ok(())
+    }
+
+    /// If this journal has inherited rows, copies the position at which their comparison has stopped, unless it has that.
+    pub fn inherit_comparison(
+        &mut self,
+        client: &Client,
+        state: &StateDirectory,
+        payer: WalletId,
+    ) -> anyhow::Result<()> {
+        let JournalState { payout_id: Some(id), inherited_count: Some(count @ 1..), attempts, .. } =
+            &self.journal_state
+        else {
+            return Ok(());
+        };
+        let find_record = || {
+            for directory in &state.predecessors {
+                let Some(earlier) = directory.open_begun_payout(payer, id)? else { continue };
+                // A journal that has only inherited its rows lacks that position too.
+                if earlier.journal_state.inherited_count != Some(earlier.journal_state.attempts.len()) {
+                    let generation = find_generation(&client.get_genesis().genesis, directory.chain_id)
+                        .unwrap_or_default();
+                    return Ok(earlier.journal_state.build_comparison(&attempts[..*count], generation));
+                }
+            }
+            bail!("the state directory has no journal of payout {id} on an earlier chain")
+        };
+        match find_record() {
+            Ok(record) => self.append_record(record)?,
+            Err(error) => eprintln!(
+                "Warning: the {count} rows that were paid before the recovery were not compared with later payments: \
+                 {error:#}"
+            ),
         }
         Ok(())
     }

@@ -55,6 +55,14 @@ impl Attempt {
     }
 }
 
+/// The inherited rows that are not yet compared with the payments of the earlier chains.
+pub struct PendingComparison {
+    /// Indexes of [`JournalState::attempts`].
+    pub attempt_indexes: Range<usize>,
+    /// The payments before it need no comparison.
+    pub cutoff: Cutoff,
+}
+
 /// The result of replaying a journal.
 #[derive(Default)]
 pub struct JournalState {
@@ -76,8 +84,12 @@ pub struct JournalState {
     pub completed_attempt_count: usize,
     /// That of the last [`Record::Compared`] since then.
     pub compared_height: Option<u64>,
-    /// Where the comparison has stopped on an earlier chain, until this chain has a [`Record::Compared`].
-    pub earlier_compared_cutoff: Option<Cutoff>,
+    /// Those of the [`Record::ComparedRange`]s since the last [`Record::Compared`].
+    pub compared_ranges: Vec<Range<u64>>,
+    /// The number of inherited attempts, until [`Record::InheritedComparison`] or [`Record::Completed`].
+    inherited_count: Option<usize>,
+    /// A completion keeps it, because a run continues without the old archive.
+    pub pending_comparison: Option<PendingComparison>,
     /// The latest attempts of each transaction.
     attempt_indexes: HashMap<TransactionId, Range<usize>>,
     /// The length of the complete lines.
@@ -117,16 +129,30 @@ impl JournalState {
                 self.replaced_decisions.push(std::mem::replace(&mut self.decisions, decisions));
                 (self.version_2_rows, self.has_passed_checks) = (Vec::new(), true)
             }
-            Record::Inherited { entries, decisions, comparison } => {
-                if let Some((completed_count, cutoff)) = comparison {
-                    ensure!(
-                        completed_count <= entries.len(),
-                        "the completed count exceeds that of the entries"
-                    );
-                    (self.completed_attempt_count, self.earlier_compared_cutoff) = (completed_count, cutoff);
-                }
+            Record::Skipped { entries, decisions } => {
                 self.apply_record(Record::Decisions(decisions), chain_id)?;
                 self.apply_record(Record::Signed(entries), chain_id)?;
+            }
+            Record::Inherited { entries, decisions } => {
+                self.apply_record(Record::Skipped { entries, decisions }, chain_id)?;
+                self.inherited_count = Some(self.attempts.len());
+            }
+            Record::InheritedComparison { completed_count, cutoff } => {
+                let inherited_count =
+                    self.inherited_count.take().context("no inherited record precedes it")?;
+                ensure!(
+                    completed_count <= inherited_count,
+                    "completed_count is {completed_count}, expected at most {inherited_count}"
+                );
+                self.completed_attempt_count = completed_count;
+                if let Some(cutoff) = cutoff.filter(|_| completed_count < inherited_count) {
+                    let attempt_indexes = completed_count..inherited_count;
+                    self.pending_comparison = Some(PendingComparison { attempt_indexes, cutoff });
+                    // The rows that release 0.4.0 has paid since may be confirmed against this chain's payments.
+                    if inherited_count == self.attempts.len() {
+                        self.compared_height.get_or_insert(1);
+                    }
+                }
             }
             Record::Signed(entries) => {
                 let mut first_index = self.attempts.len();
@@ -172,11 +198,13 @@ impl JournalState {
             Record::Repeated => self.is_repeated = true,
             Record::Searched(height) => self.decisions.end_height = Some(height),
             Record::Compared(height) => {
-                (self.compared_height, self.earlier_compared_cutoff) = (Some(height), None)
+                (self.compared_height, self.compared_ranges) = (Some(height), Vec::new())
             }
+            Record::ComparedRange(heights) => self.compared_ranges.push(heights),
+            Record::ComparedEarlierChains => self.pending_comparison = None,
             Record::Completed => {
-                (self.completed_attempt_count, self.compared_height) = (self.attempts.len(), None);
-                self.earlier_compared_cutoff = None;
+                (self.completed_attempt_count, self.inherited_count) = (self.attempts.len(), None);
+                (self.compared_height, self.compared_ranges) = (None, Vec::new());
                 self.replaced_decisions.push(std::mem::take(&mut self.decisions));
             }
         }

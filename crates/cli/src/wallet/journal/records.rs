@@ -1,6 +1,7 @@
 //! The lines of a journal.
 
 use std::collections::{BTreeSet, HashSet};
+use std::ops::Range;
 
 use mesa_api::encoding::Base64;
 use mesa_types::{ChainId, Hash, Slot, TransactionId};
@@ -24,14 +25,22 @@ pub enum Record {
         confirmed_rows: Vec<RowKey>,
     },
     Decisions(Decisions),
-    /// What the payout had paid and decided on earlier chains, or a run's decisions with the rows that it skips.
+    /// A run's decisions, with the rows that it counts as paid by earlier payments.
+    Skipped {
+        entries: Vec<Entry>,
+        decisions: Decisions,
+    },
+    /// What the payout had paid and decided on earlier chains.
     Inherited {
         entries: Vec<Entry>,
         decisions: Decisions,
-        /// Only after a recovery: the number of first `entries` that precede a [`Self::Completed`], and the cutoff before
-        /// which each repetition of the others has been reported.
-        #[serde(default, skip_serializing_if = "Option::is_none")]
-        comparison: Option<(usize, Option<Cutoff>)>,
+    },
+    /// Where the comparison of the [`Self::Inherited`] rows with other payments has stopped. Release 0.4.0 omits it.
+    InheritedComparison {
+        /// The number of first entries that precede a [`Self::Completed`], and need no comparison.
+        completed_count: usize,
+        /// Each repetition of the other entries before it has been reported. `None` if no run has journaled a height.
+        cutoff: Option<Cutoff>,
     },
     Signed(Vec<Entry>),
     /// The transaction, the index and the ending of each failed payment of a batch. It precedes the batch's ending.
@@ -39,8 +48,12 @@ pub enum Record {
     Ended(Vec<(TransactionId, FinalOutcome)>),
     /// Raises [`Decisions::end_height`].
     Searched(u64),
-    /// Each repetition of a paid row below this height has been reported.
+    /// Each repetition of a paid row below this height of this chain has been reported, or is omitted with a warning.
     Compared(u64),
+    /// Each repetition at these heights has been reported. Pruning has prevented the comparison of lower ones.
+    ComparedRange(Range<u64>),
+    /// Each repetition of an inherited row on the earlier chains has been reported.
+    ComparedEarlierChains,
     Completed,
     /// After this command had ended with an unproven outcome, an equal one took the same nonce.
     Repeated,

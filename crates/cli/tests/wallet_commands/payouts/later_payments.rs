@@ -324,16 +324,16 @@ fn refused_first_run_replaces_the_result_file_of_an_earlier_payout() {
 }
 
 #[test]
-#[should_panic(expected = "the rerun omits a retained repetition")]
-fn known_issue_rerun_after_pruning_omits_a_retained_repetition() {
+fn rerun_after_pruning_reports_a_retained_repetition_once() {
     static PRUNED_HEIGHT: AtomicU64 = AtomicU64::new(0);
     let shell = Shell::start(1);
     write_list(&shell, "pay.csv", &["2,1,EUR,a", "2,20,EUR,b"]);
     interrupt_payout(&shell, "pay.csv", true);
     shell.run_text("resolve --key alice");
+    let pruned_id = shell.run_json(REPEAT_FIRST_ROW)["id"].take();
     let record = shell.run_json("transfer --key carol --to bob --amount 1")["record"].take();
     PRUNED_HEIGHT.store(record["height"].as_u64().unwrap(), Ordering::Relaxed);
-    shell.run_text(REPEAT_FIRST_ROW);
+    let retained_id = shell.run_json(REPEAT_FIRST_ROW)["id"].take();
     let prune_blocks = |_: &str, request: &mut Value| {
         let first_height =
             request["params"]["firstHeight"].as_u64().filter(|_| request["method"] == "getRawBlocks")?;
@@ -341,8 +341,34 @@ fn known_issue_rerun_after_pruning_omits_a_retained_repetition() {
     };
     let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
     proxy.set_faults(Faults { intercept_request: Some(prune_blocks), ..Faults::default() });
-    let output = shell.build_command(&format!("{PAY} --rpc {}", proxy.address)).output().unwrap();
-    let error = String::from_utf8(output.stderr).unwrap();
-    assert!(error.contains("were not compared"), "{error}");
-    assert!(error.contains("May be paid twice: line 2:"), "the rerun omits a retained repetition: {error}");
+    let run_payout = |arguments: &str| {
+        let output = shell.build_command(arguments).output().unwrap();
+        assert!(!output.status.success(), "{output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    };
+    let pruned_payout = format!("{PAY} --rpc {}", proxy.address);
+    let error = run_payout(&pruned_payout);
+    assert!(
+        error.contains(&format!(
+            "were not compared with the payments from there to height {}\n",
+            record["height"]
+        )),
+        "{error}"
+    );
+    assert!(
+        error.contains("May be paid twice: line 2:") && error.contains(retained_id.as_str().unwrap()),
+        "{error}"
+    );
+    // Its wallet does not exist, so the run fails after the comparison.
+    write_list(&shell, "pay.csv", &["2,1,EUR,a", "2,20,EUR,b", "999,300,EUR,c"]);
+    let error = run_payout(&pruned_payout);
+    assert!(error.contains("line 4") && !error.contains("paid twice"), "{error}");
+    // A node that has the pruned blocks reveals only their payment.
+    write_list(&shell, "pay.csv", &["2,1,EUR,a", "2,20,EUR,b"]);
+    let error = run_payout(PAY);
+    assert!(
+        error.contains("May be paid twice: line 2:") && error.contains(pruned_id.as_str().unwrap()),
+        "{error}"
+    );
+    shell.run_text(PAY);
 }
