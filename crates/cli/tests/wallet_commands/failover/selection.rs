@@ -1,9 +1,14 @@
 //! The client and the forwarder use the nearest validators, and leave a silent site without losing a payment.
 
+use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use futures_util::future::poll_immediate;
 use mesa_api::ReadOptions;
 use mesa_client::{ForwarderEvent, ForwarderOptions, Outcome, StreamEnding, start_forwarder};
 
 use super::*;
+use crate::proxy::Alteration;
 
 const NEAR_SITE: std::ops::Range<usize> = 2..5;
 
@@ -110,18 +115,36 @@ fn forwarder_ends_each_payment_once_and_in_order_when_the_near_site_is_silent() 
     });
 }
 
+/// A submission that is hedged to the frozen validator must wait for its expiry, because that validator may hold it. So
+/// the test polls the submission again only once the first validator's refusal has arrived, however long that takes.
 #[test]
 fn refusal_does_not_wait_for_a_frozen_second_validator() {
+    static IS_REFUSAL_RELAYED: AtomicBool = AtomicBool::new(false);
     let shell = Shell::start(1);
     let proxies: [_; 2] = start_proxies(&shell);
     shell.run_text("transfer --key alice --to bob --amount 999999.99");
     run_test(async {
         let wallet = open_wallet(&shell, &proxies, TEST_TIMEOUT).await;
+        let client = wallet.get_client();
         // The first refusal opens the second connection, whose requests do not time out.
-        for _ in 0..2 {
-            let outcome = wallet.execute_instruction(build_transfer(), Commitment::Confirmed).await;
-            assert!(matches!(outcome, Ok(Outcome::Refused(_))), "{outcome:?}");
-            freeze_proxies(&proxies[1..]);
+        for is_frozen in [false, true] {
+            let transactions = wallet.sign_instructions([build_transfer()]).await.unwrap();
+            let first_index = usize::from(proxies[1].address == client.get_active_address());
+            let (first, second) = (&proxies[first_index], &proxies[1 - first_index]);
+            let record_refusal: Alteration = |_| IS_REFUSAL_RELAYED.store(true, Ordering::SeqCst);
+            let response_alteration = Some(("submitAndWait", record_refusal));
+            first.set_faults(Faults { response_alteration, ..Faults::default() });
+            second.set_faults(Faults { is_frozen: true, ..Faults::default() });
+            let mut submission = pin!(wallet.submit_transactions(&transactions, Commitment::Confirmed));
+            assert!(poll_immediate(&mut submission).await.is_none());
+            while !IS_REFUSAL_RELAYED.swap(false, Ordering::SeqCst) {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            // This response follows the refusal on the same socket.
+            client.call(&GetBalance { account: BOB_EUR }).await.unwrap();
+            second.set_faults(Faults { is_frozen, ..Faults::default() });
+            let outcomes = submission.await;
+            assert!(matches!(outcomes.as_deref(), Ok([Outcome::Refused(_)])), "{outcomes:?}");
         }
     });
 }
