@@ -209,20 +209,25 @@ async fn retried_batch_takes_a_turn_of_a_read_thread_per_slice() {
     let mut socket = open_socket(&fixture).await;
     let queue_read = async |socket: &mut Socket| {
         send_call(socket, 1, "getGenesisBalance", json!({ "account": 7, "commitment": "confirmed" })).await;
-        send_call(socket, 2, "getSlot", json!({ "commitment": "confirmed" })).await;
-        assert_eq!(receive_json(socket).await["id"], 2, "the submission ended in too few turns");
+        // The session answers a single `getSlot` itself, possibly before the read's task has queued its job. A batch
+        // gets a task, which the only runtime thread and the only message thread poll after the read's.
+        let call = encode_call("getSlot", json!({ "commitment": "confirmed" }));
+        socket.send(format!("[{call}]").into()).await.unwrap();
+        assert!(receive_json(socket).await.is_array(), "the submission ended in too few turns");
     };
     queue_read(&mut socket).await;
     send_call(&mut socket, 0, "submit", json!({ "transactions": encode_all(&batch) })).await;
     wait_until(|| *submitted_count.lock() == batch.len()).await;
-    for _ in 0..24 {
+    for _ in 0..25 {
         queue_read(&mut socket).await;
         permit_sender.send(()).unwrap();
         assert_eq!(receive_json(&mut socket).await["id"], 1, "the submission ended in too few turns");
     }
     drop(permit_sender);
-    assert_eq!(receive_json(&mut socket).await["id"], 1);
-    let response = receive_json(&mut socket).await;
+    let mut responses = [receive_json(&mut socket).await, receive_json(&mut socket).await];
+    responses.sort_by_key(|response| response["id"].as_u64());
+    let [response, read_response] = responses;
+    assert_eq!(read_response["id"], 1);
     let results = response["result"]["value"].as_array().unwrap();
     let nonces = Vec::from_iter(results.iter().map(|result| result["nonce"].as_u64()));
     assert_eq!(nonces, Vec::from_iter((0..2048).map(Some)));
