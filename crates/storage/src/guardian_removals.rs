@@ -4,7 +4,7 @@
 //! The record has every removal in the confirmed blocks above its start height. It is saved before each snapshot is
 //! published, so the replay after a restart continues it. After any other start, it begins at the loaded snapshot.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
@@ -19,8 +19,10 @@ use crate::workers::Shared;
 use crate::{ChainStore, DataDirectory, ReadLevel, ReceiptLocation, StateView};
 
 const FILE_NAME: &str = "guardian-removals";
-/// Beyond this count, the oldest removal is dropped, which raises the start height.
+/// Beyond this count, a removal is evicted, which raises the start height.
 const MAX_REMOVAL_COUNT: usize = 1 << 18;
+/// While a wallet has more removals than this, no removal of a wallet within this quota is evicted.
+const WALLET_QUOTA: usize = 64;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Removal {
@@ -35,7 +37,8 @@ struct SavedRecord {
     start_height: u64,
     /// It has every removal above `start_height` up to this height.
     last_height: u64,
-    removals: VecDeque<Removal>,
+    /// In chain order.
+    removals: Vec<Removal>,
 }
 
 impl Metadata for SavedRecord {
@@ -64,16 +67,20 @@ pub fn copy_guardian_removals(
 ) -> Result<()> {
     // No file of a source may prevent a recovery.
     let saved = read_saved_record(&source_path.join("history").join(FILE_NAME)).unwrap_or_default();
-    let Record { start_height, removals, .. } = Record::from_saved(saved, snapshot_height);
-    SavedRecord { start_height, last_height: snapshot_height, removals }
+    Record::from_saved(saved, snapshot_height)
+        .to_saved(snapshot_height)
         .write_file(&directory.get_history_path().join(FILE_NAME))
 }
 
 #[derive(Default)]
 struct Record {
     start_height: u64,
-    /// In chain order.
-    removals: VecDeque<Removal>,
+    /// The location, the wallet and the guardian of each removal.
+    removals: BTreeSet<((u64, u32), WalletId, WalletId)>,
+    /// The same removals by wallet, in chain order.
+    wallet_removals: FxHashMap<WalletId, VecDeque<Removal>>,
+    /// Each wallet once per removal beyond its quota.
+    excess_wallets: VecDeque<WalletId>,
     /// The location of the last of `removals`, by wallet and guardian.
     last_locations: FxHashMap<(WalletId, WalletId), (u64, u32)>,
 }
@@ -90,17 +97,42 @@ impl Record {
         record
     }
 
-    fn add_removal(&mut self, removal: Removal) {
-        if self.removals.len() == MAX_REMOVAL_COUNT
-            && let Some(Removal { wallet, guardian, location }) = self.removals.pop_front()
-        {
-            self.start_height = location.0;
-            if self.last_locations.get(&(wallet, guardian)) == Some(&location) {
-                self.last_locations.remove(&(wallet, guardian));
-            }
+    fn to_saved(&self, last_height: u64) -> SavedRecord {
+        let removals =
+            self.removals.iter().map(|&(location, wallet, guardian)| Removal { wallet, guardian, location });
+        SavedRecord { start_height: self.start_height, last_height, removals: removals.collect() }
+    }
+
+    fn add_removal(&mut self, removal @ Removal { wallet, guardian, location }: Removal) {
+        self.last_locations.insert((wallet, guardian), location);
+        self.removals.insert((location, wallet, guardian));
+        let wallet_removals = self.wallet_removals.entry(wallet).or_default();
+        wallet_removals.push_back(removal);
+        if wallet_removals.len() > WALLET_QUOTA {
+            self.excess_wallets.push_back(wallet);
         }
-        self.last_locations.insert((removal.wallet, removal.guardian), removal.location);
-        self.removals.push_back(removal);
+        if self.removals.len() > MAX_REMOVAL_COUNT {
+            self.evict_removal();
+        }
+    }
+
+    /// Evicts the oldest removal of a wallet that exceeds its quota, or otherwise the oldest of all.
+    fn evict_removal(&mut self) {
+        let wallet = self.excess_wallets.pop_front().or_else(|| Some(self.removals.first()?.1));
+        let wallet = wallet.expect("the record is full");
+        let wallet_removals = self.wallet_removals.entry(wallet).or_default();
+        let Removal { guardian, location, .. } =
+            wallet_removals.pop_front().expect("the wallet has a removal");
+        if wallet_removals.is_empty() {
+            self.wallet_removals.remove(&wallet);
+        } else if wallet_removals.capacity() > 4 * wallet_removals.len() {
+            wallet_removals.shrink_to_fit();
+        }
+        self.removals.remove(&(location, wallet, guardian));
+        self.start_height = self.start_height.max(location.0);
+        if self.last_locations.get(&(wallet, guardian)) == Some(&location) {
+            self.last_locations.remove(&(wallet, guardian));
+        }
     }
 }
 
@@ -141,10 +173,7 @@ impl GuardianRemovals {
     /// Saves the record for a start from the snapshot at `snapshot_height`, or from an older one. A failure only raises
     /// the start height after a restart.
     pub fn save_record(&self, snapshot_height: u64) {
-        let record = self.record.read();
-        let (start_height, removals) = (record.start_height, record.removals.clone());
-        drop(record);
-        let saved = SavedRecord { start_height, last_height: snapshot_height, removals };
+        let saved = self.record.read().to_saved(snapshot_height);
         if let Err(error) = saved.write_file(&self.path) {
             tracing::warn!(%error, snapshot_height, "cannot save the removals of guardians");
         }
@@ -186,22 +215,49 @@ mod tests {
         }
     }
 
-    #[test]
-    fn full_record_drops_the_oldest_removal_and_raises_its_start_height() {
-        let mut record = Record::default();
-        record.add_removal(build_removal(1, 1));
-        (2..=MAX_REMOVAL_COUNT as u64 + 2).for_each(|height| record.add_removal(build_removal(2, height)));
-        assert_eq!((record.start_height, record.removals.len()), (2, MAX_REMOVAL_COUNT));
-        assert_eq!(Vec::from_iter(record.last_locations.into_keys()), [(WalletId(2), WalletId(0))]);
+    fn has_removal(record: &Record, wallet: u32) -> bool {
+        record.last_locations.contains_key(&(WalletId(wallet), WalletId(0)))
     }
 
     #[test]
-    #[should_panic(expected = "wallet 2 has evicted the removal of wallet 1")]
-    fn known_issue_one_wallet_evicts_all_removals() {
+    fn full_record_drops_the_oldest_removal_and_raises_its_start_height() {
         let mut record = Record::default();
+        for wallet in 1..=MAX_REMOVAL_COUNT as u32 + 2 {
+            record.add_removal(build_removal(wallet, wallet.into()));
+        }
+        assert_eq!([1, 2, 3].map(|wallet| has_removal(&record, wallet)), [false, false, true]);
+        assert_eq!(record.start_height, 2);
+        let lengths = [record.removals.len(), record.wallet_removals.len(), record.last_locations.len()];
+        assert_eq!(lengths, [MAX_REMOVAL_COUNT; 3]);
+    }
+
+    #[test]
+    fn one_wallet_evicts_only_its_own_removals() {
+        let last_height = MAX_REMOVAL_COUNT as u64 + 1;
+        for guardian_count in [1, u32::MAX] {
+            let mut record = Record::default();
+            record.add_removal(build_removal(1, 1));
+            for height in 2..=last_height {
+                let guardian = WalletId(height as u32 % guardian_count);
+                record.add_removal(Removal { guardian, ..build_removal(2, height) });
+            }
+            assert!(has_removal(&record, 1));
+            // Other wallets' later removals also evict those of wallet 2, even after a restart.
+            record = Record::from_saved(Some(record.to_saved(last_height)), last_height);
+            record.add_removal(build_removal(3, last_height + 1));
+            assert!(has_removal(&record, 1) && has_removal(&record, 3));
+            assert_eq!((record.start_height, record.removals.len()), (3, MAX_REMOVAL_COUNT));
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "4096 wallets have evicted the removal of wallet 1")]
+    fn known_issue_many_wallets_evict_all_removals() {
+        let (mut record, wallet_count) = (Record::default(), MAX_REMOVAL_COUNT / WALLET_QUOTA);
         record.add_removal(build_removal(1, 1));
-        (2..=MAX_REMOVAL_COUNT as u64 + 1).for_each(|height| record.add_removal(build_removal(2, height)));
-        let has_removal = record.last_locations.contains_key(&(WalletId(1), WalletId(0)));
-        assert!(has_removal, "wallet 2 has evicted the removal of wallet 1");
+        for index in 0..MAX_REMOVAL_COUNT {
+            record.add_removal(build_removal(2 + (index % wallet_count) as u32, 2 + index as u64));
+        }
+        assert!(has_removal(&record, 1), "{wallet_count} wallets have evicted the removal of wallet 1");
     }
 }
