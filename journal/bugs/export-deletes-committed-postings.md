@@ -9,5 +9,5 @@
 - **A second regression,** found by reading. It did not start if it could append to `>> FILE` but not read it. It now needs to read only if there are bytes beyond the cursor, and otherwise omits the check of the last line break. Truncating those bytes unread, as 0.4.0 did, is the original bug. Test: `an_export_appends_to_an_output_that_it_may_not_read`.
 - **The rest of it,** found by a model tester of that fix. It still had to search the output's directory. It now reads the path from the descriptor's link, and detects a rename by that link if it may not look the path up. Test: `an_export_appends_to_an_output_in_a_directory_that_it_may_not_search`.
 - **A third regression,** found by a model tester of that fix. In such a directory, the export wrote to a deleted output and advanced its cursor, because the link read `PATH (deleted)` both times. The output must now have a link count above 0. The same test has this case.
-- **Cost.** After an interrupted write, an unreadable output needs the named manual truncation. Two `stat` calls per batch. If a guardian's customers change between a crash and the restart, and have rows in the uncommitted part, the restart needs the named manual truncation. The cursor file keeps version 1.
+- **Cost.** After an interrupted write, an unreadable output needs the named manual truncation. Two `stat` calls per batch. A new customer between a crash and the restart [needed it too](export-rejects-its-uncommitted-rows.md). The cursor file keeps version 1.
 - **Tests.** `an_export_deletes_nothing_that_another_program_wrote`, `a_following_export_commits_nothing_after_its_output_has_changed` and `a_restart_keeps_its_uncommitted_rows_and_replaces_the_zeros_of_a_power_loss`.

@@ -18,7 +18,19 @@
 
 **Cost.** The store reads the instruction tag of each confirmed entry, which was not measured. Each snapshot replaces one more file, of 20 bytes per removal and at most 5 MB. The export still makes one `getWallet` per customer and check, to forget former customers: 50,000 took 2 s on loopback, with a development build.
 
-**Still open.** A node does not know the removals below the snapshot from which it started after a state sync, an upgrade from 0.4.0 or the loss of the file. It also drops the oldest beyond 262,144, which a stranger can cause for the fees of 38,000 transactions of one wallet (`known_issue_one_wallet_evicts_all_removals`). Keeping only each pair's last removal was not attempted: a start from an older snapshot needs the earlier ones, and distinct pairs would still fill the record. For those blocks the export warns, and fails for a wallet with an earlier row, even if no row is missing. It omits a wallet without one.
+**Unrecorded removals.** A node does not know the removals below the snapshot from which it started after a state sync, an upgrade from 0.4.0 or the loss of the file, nor those that it has evicted. For those blocks the export warns, and fails once for each customer that has left, even if no row is missing.
+It first knew a customer only by an earlier row, so it omitted a wallet that joined and left within those blocks, which is every former customer of a first export.
+The block in which a wallet names the guardian needs no record, however. Pages and notifications now list those wallets as `newCustomers`, and the export tracks them like wallets with a row. The guardian was allowed to read that transaction. The cost is one more read of each entry's tag for a filter with a guardian, and the field has no served-answer check.
+
+**Eviction.** The record holds 262,144 removals, and evicted the oldest, so one wallet could evict all others with 38,000 transactions. It now evicts the oldest removal of a wallet with over 64 first. A full record has two more indexes in memory, an estimated 45 MB at most. The file is unchanged.
+
+- Counting each pair once was the first idea. A wallet can name ever new guardians without their consent, and a start from an older snapshot needs a pair's earlier removals.
+- Always evicting from the wallet with the most would, in a record that ordinary churn has filled, evict today's wallet with two removals before last year's with one.
+
+**Still open.**
+
+- 4,096 wallets with 64 removals each still evict all others (`known_issue_many_wallets_evict_all_removals`). No bounded record prevents that: anyone can open wallets, and their removals look like those of customers. An unbounded one would let the same transactions exhaust the memory of validators. An evicted customer now fails the export as above.
+- The export omits a wallet that named the guardian before the export's first block, has no row, and left in unrecorded blocks (`test_known_issue_export_omits_an_unrecorded_customer_from_before_its_start`). If the node has pruned that naming, no fix exists on it. Take two histories in which the wallet names this guardian or another one, and then pays and removes it. Their later transactions and their current states are equal, so the export must omit the payment in both or fail in both, and the second is plain use. If the node has the block, only reading the whole history finds it.
 
 | Option for that remainder | Verdict |
 | --- | --- |
@@ -27,4 +39,4 @@
 | Rebuild the record from the genesis and all blocks | Not built. It reads the whole history, which a pruned node lacks |
 | `set_guardians` emits an event for each removed guardian, and the history indexes it | Not built. It is complete only from a new rules version on |
 
-**Tests.** `guardian_filter_selects_a_former_customer_up_to_its_removal`, the unit tests of `guardian_removals.rs`, and `python/tests/test_export.py`. There, `test_known_issue_export_omits_an_unrecorded_customer_without_a_row` is expected to fail.
+**Tests.** `guardian_filter_selects_a_former_customer_up_to_its_removal`, the unit tests of `guardian_removals.rs`, and `python/tests/test_export.py`. The two later fixes have `test_export_fails_once_for_an_unrecorded_customer_without_a_row` and `one_wallet_evicts_only_its_own_removals`.

@@ -6,6 +6,10 @@
 
 **Cause.** A restart compares the uncommitted bytes with the replayed rows. The filter depends on the node's current state, so the replay also has the new customer's earlier postings.
 
-**Still open.** No fix was attempted. Truncating the output would [delete another export's rows](export-deletes-committed-postings.md). A restart could instead replace the uncommitted rows once it has found each of them in the replay.
+**Fix.** At the first difference, an export with `--guardian` reads ahead on a second feed. If each remaining line of the output is a posting of the replay, in order, it truncates those lines and continues. Otherwise it fails as before, and deletes nothing.
 
-**Test.** `test_known_issue_export_rejects_its_uncommitted_rows_after_a_new_customer` is expected to fail.
+Rejected: truncating without that check, which would [delete another export's rows](export-deletes-committed-postings.md), and buffering the replay, whose length a foreign row would decide.
+
+**Cost.** Such a restart reads the uncommitted blocks twice. If another export has appended only rows that this one selects too, they are rewritten among its own.
+
+**Test.** `test_export_replaces_only_its_own_uncommitted_rows_after_a_new_customer`.

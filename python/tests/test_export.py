@@ -176,30 +176,65 @@ def test_export_fails_once_for_a_removal_that_the_node_lacks(
     assert read_references(cluster) == ["RECORDED"]
 
 
+def test_export_fails_once_for_an_unrecorded_customer_without_a_row(restartable: RestartableCluster) -> None:
+    cluster = restartable.cluster
+    pay_as_customer(cluster, "bob", "CLOSING")
+    run_command(cluster, "wallet set-guardians bob --key alice")
+    run_command(cluster, "wallet remove-guardians --key alice")
+    restartable.restart_from_later_snapshot(keeps_record=False)
+    result = run_command(cluster, EXPORT, check=False)
+    assert result.returncode == 1 and result.stderr.count("has removed guardian") == 1, result.stderr
+    assert f"wallet {BOB} has removed guardian {CAROL}" in result.stderr
+    assert "CLOSING" in run_command(cluster, f"statement {BOB}").stdout
+    assert run_command(cluster, EXPORT).stderr == ""
+
+
 @known_issue
-def test_known_issue_export_omits_an_unrecorded_customer_without_a_row(
+def test_known_issue_export_omits_an_unrecorded_customer_from_before_its_start(
     restartable: RestartableCluster,
 ) -> None:
-    pay_as_customer(restartable.cluster, "bob", "CLOSING")
+    cluster = restartable.cluster
+    run_command(cluster, "wallet set-guardians carol --key bob --commitment finalized")
+    height = json.loads(run_command(cluster, "export postings --out all.jsonl --output json").stdout)[
+        "height"
+    ]
+    run_command(cluster, "transfer --key bob --to carol --amount 10 --reference CLOSING")
+    run_command(cluster, "wallet remove-guardians --key bob")
     restartable.restart_from_later_snapshot(keeps_record=False)
-    result = run_command(restartable.cluster, EXPORT, check=False)
+    result = run_command(cluster, f"{EXPORT} --after-height {height}", check=False)
     assert "has not recorded the removals" in result.stderr
-    if result.returncode == 0 and not read_references(restartable.cluster):
+    if result.returncode == 0 and not read_references(cluster):
         raise KnownIssueError("the export has succeeded without a debit that was made under the guardian")
 
 
-@known_issue
-def test_known_issue_export_rejects_its_uncommitted_rows_after_a_new_customer(cluster: Cluster) -> None:
-    cursor_path = cluster.directory.parent / "postings.cursor"
+def test_export_replaces_only_its_own_uncommitted_rows_after_a_new_customer(
+    restartable: RestartableCluster,
+) -> None:
+    cluster, directory = restartable.cluster, restartable.cluster.directory.parent
+    cursor_path, output_path = directory / "postings.cursor", directory / "postings.jsonl"
     run_command(cluster, "wallet set-guardians carol --key bob")
     run_command(cluster, EXPORT)
     committed_cursor = cursor_path.read_bytes()
-    run_command(cluster, "transfer --key alice --to bob --amount 1")
+    for _ in range(2):
+        run_command(cluster, "transfer --key alice --to bob --amount 1 --commitment finalized")
+        # The rows are in different batches.
+        restartable.node.wait_for_blocks(70)
     run_command(cluster, EXPORT)
-    # This is the state after a kill between the rows and their commit.
+    rows = output_path.read_bytes()
+    run_command(cluster, "wallet set-guardians carol --key alice --commitment finalized")
+    last_row = json.loads(rows.splitlines()[-1])
+    foreign_rows = [last_row, last_row | {"height": 1 << 40}, last_row | {"wallet": CAROL}, "a log line"]
+    for content in [f"{json.dumps(row)}\n".encode() for row in foreign_rows]:
+        # This is the state after a kill between the rows and their commit.
+        cursor_path.write_bytes(committed_cursor)
+        output_path.write_bytes(rows + content)
+        result = run_command(cluster, EXPORT, check=False)
+        assert "has bytes that are not this export's rows" in result.stderr
+        assert output_path.read_bytes() == rows + content
     cursor_path.write_bytes(committed_cursor)
-    run_command(cluster, "wallet set-guardians carol --key alice")
-    result = run_command(cluster, EXPORT, check=False)
-    if "has bytes that are not this export's rows" in result.stderr:
-        raise KnownIssueError("the export has rejected rows that it wrote")
-    assert result.returncode == 0, result.stderr
+    output_path.write_bytes(rows)
+    run_command(cluster, EXPORT)
+    cursor, offset = (json.loads(committed_cursor)[name] for name in ("cursor", "output_bytes"))
+    replay = run_command(cluster, f"export postings --guardian carol --after-height {cursor['height']}")
+    assert output_path.read_bytes() == rows[:offset] + replay.stdout.encode()
+    assert len(read_references(cluster)) == 2

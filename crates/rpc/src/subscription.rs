@@ -14,7 +14,7 @@ use mesa_api::{
     Topic, TransactionRecord, Update,
 };
 use mesa_storage::{ChainPosition, ReceiptLocation};
-use mesa_types::{BlockId, ChainId, Slot};
+use mesa_types::{BlockId, ChainId, Slot, WalletId};
 use tokio::time::Instant;
 
 use self::account_replay::{AccountReplay, ReplayStep};
@@ -107,6 +107,7 @@ impl Subscription {
                 previous_height: start.height,
                 update,
                 complete_after_height: None,
+                new_customers: Vec::new(),
             };
             Ok(Self {
                 request,
@@ -299,7 +300,9 @@ impl Cursor {
                 .map(|summary| (summary.header.slot, summary.result.block_id)),
         };
         position
-            .map(|(slot, block_id)| self.encode_notification(backend, slot, block_id, Update::Slot))
+            .map(|(slot, block_id)| {
+                self.encode_notification(backend, slot, block_id, Update::Slot, Vec::new())
+            })
             .transpose()
     }
 
@@ -324,20 +327,29 @@ impl Cursor {
         }
         let Some(ChainPosition { slot, block_id, .. }) = position else { return Ok(None) };
         self.height = height;
-        self.encode_notification(backend, slot, block_id, Update::Transactions { transactions }).map(Some)
+        self.encode_notification(backend, slot, block_id, Update::Transactions { transactions }, Vec::new())
+            .map(Some)
     }
 
-    /// Returns the notification for `block`, if it has an update or a heartbeat is due.
+    /// Returns the notification for `block`, if it has an update or a new customer, or a heartbeat is due.
     fn encode_block(&mut self, backend: &Backend, block: &IndexedBlock) -> RpcResult<Option<Bytes>> {
         let header = block.get_header();
         self.height = header.height;
         let is_due =
             header.height == self.start_height || self.notification_time.elapsed() >= HEARTBEAT_INTERVAL;
-        let heartbeat = is_due.then_some(Update::Slot);
+        let new_customers = Vec::from_iter(block.list_new_customers(self.get_guardian()));
+        let heartbeat = (is_due || !new_customers.is_empty()).then_some(Update::Slot);
         let update = block.build_update(backend, &self.request.topic, self.request.commitment)?.or(heartbeat);
         update
-            .map(|update| self.encode_notification(backend, header.slot, block.get_id(), update))
+            .map(|update| {
+                self.encode_notification(backend, header.slot, block.get_id(), update, new_customers)
+            })
             .transpose()
+    }
+
+    fn get_guardian(&self) -> Option<WalletId> {
+        let Topic::Postings(filter) = self.request.topic else { return None };
+        filter.guardian
     }
 
     fn encode_notification(
@@ -346,15 +358,23 @@ impl Cursor {
         slot: Slot,
         block_id: BlockId,
         mut update: Update,
+        new_customers: Vec<WalletId>,
     ) -> RpcResult<Bytes> {
         restrict_update(backend, &self.client, &self.request.topic, &mut update)?;
         let Self { request: Subscribe { subscription, commitment, .. }, height, previous_height, .. } = *self;
         let (context, block_id) = (Context { slot, height, commitment }, Some(block_id));
-        let has_guardian = matches!(self.request.topic, Topic::Postings(filter) if filter.guardian.is_some());
-        let complete_after_height = has_guardian.then(|| backend.store.get_removal_start_height());
+        let complete_after_height = self.get_guardian().map(|_| backend.store.get_removal_start_height());
         encode_update(
             &self.client,
-            Notification { subscription, context, block_id, previous_height, update, complete_after_height },
+            Notification {
+                subscription,
+                context,
+                block_id,
+                previous_height,
+                update,
+                complete_after_height,
+                new_customers,
+            },
         )
     }
 }

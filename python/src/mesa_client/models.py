@@ -51,6 +51,8 @@ class Page(_Model, Generic[T]):
     """Whether `findTransactions` searched only the wallets of the access keys. Release 0.4.0 omits it."""
     complete_after_height: int | None = None
     """For `getPostings` with a guardian: blocks up to this height may lack a former customer's postings."""
+    new_customers: tuple[int, ...] = ()
+    """For `getPostings` with a guardian: the wallets that have named it in the page's blocks."""
 
 
 class ErrorData(_Model):
@@ -799,3 +801,4 @@ class Notification(_Model):
     update: Update
     block_id: str
     complete_after_height: int | None = None
+    new_customers: tuple[int, ...] = ()

@@ -2,6 +2,7 @@
 
 mod cursor_file;
 mod customers;
+mod uncommitted_rows;
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -12,12 +13,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
 use mesa_api::methods::GetWallet;
-use mesa_api::{Commitment, ErrorCode, PostingFilter, ReadOptions};
+use mesa_api::{Commitment, ErrorCode, Posting, PostingFilter, ReadOptions};
 use mesa_client::Cursor;
 use mesa_types::ChainId;
 
 use self::cursor_file::CursorFile;
 use self::customers::{describe_gap, describe_removal};
+use self::uncommitted_rows::are_rows_in_replay;
 use crate::output::{OutputFormat, escape_json, print_diagnostic};
 use crate::wallet::catalog::Catalog;
 use crate::wallet::keys::{WalletArgument, parse_wallet};
@@ -79,6 +81,18 @@ fn open_output(path: Option<&Path>) -> anyhow::Result<File> {
     open_file().with_context(|| format!("cannot write {}", path.display()))
 }
 
+fn encode_rows(postings: &[Posting]) -> serde_json::Result<Vec<u8>> {
+    let mut lines = Vec::new();
+    for posting in postings {
+        match posting.reference.is_empty() {
+            true => serde_json::to_writer(&mut lines, posting)?,
+            false => lines.extend(escape_json(&serde_json::to_string(posting)?).bytes()),
+        }
+        lines.push(b'\n');
+    }
+    Ok(lines)
+}
+
 async fn export_postings(arguments: PostingsArguments, format: OutputFormat) -> anyhow::Result<()> {
     let (client, mut filter) = (arguments.network.connect_for_history().await?, PostingFilter::default());
     if let Some(guardian) = arguments.guardian {
@@ -134,7 +148,7 @@ async fn export_postings(arguments: PostingsArguments, format: OutputFormat) -> 
         if is_complete || !former_customers.is_empty() {
             break;
         }
-        let (batch, mut lines) = match feed.receive_batch().await {
+        let batch = match feed.receive_batch().await {
             // The client has retried for 15 s. Pruned history does not return.
             Err(error)
                 if arguments.follow
@@ -148,14 +162,14 @@ async fn export_postings(arguments: PostingsArguments, format: OutputFormat) -> 
                 ));
                 continue;
             }
-            batch => (batch?, Vec::new()),
+            batch => batch?,
         };
-        for posting in &batch.postings {
-            match posting.reference.is_empty() {
-                true => serde_json::to_writer(&mut lines, posting)?,
-                false => lines.extend(escape_json(&serde_json::to_string(posting)?).bytes()),
-            }
-            lines.push(b'\n');
+        let lines = encode_rows(&batch.postings)?;
+        if let Some(file) = cursor_file.as_mut().filter(|_| filter.guardian.is_some())
+            && !file.matches_output(&lines)?
+            && are_rows_in_replay(file.read_unverified_bytes()?, &client, filter, batch.clone()).await?
+        {
+            file.remove_unverified_bytes()?;
         }
         match &mut cursor_file {
             Some(file) => file.append_rows(&lines)?,
@@ -163,7 +177,12 @@ async fn export_postings(arguments: PostingsArguments, format: OutputFormat) -> 
         }
         if filter.guardian.is_some() {
             let complete_after_height = feed.get_complete_after_height();
-            let has_gap = customers.add_batch(&batch.postings, cursor.height, complete_after_height);
+            let has_gap = customers.add_batch(
+                &batch.postings,
+                feed.get_new_customers(),
+                cursor.height,
+                complete_after_height,
+            );
             if !std::mem::replace(&mut had_gap, has_gap) && has_gap {
                 print_diagnostic(format_args!(
                     "warning: {}",

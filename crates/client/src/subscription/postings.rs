@@ -1,10 +1,11 @@
 //! The postings feed: concurrent pages up to the latest block, and then a subscription.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use mesa_api::limits::MAX_PAGE_POSTINGS;
 use mesa_api::methods::{GetPostings, GetSlot};
 use mesa_api::{Commitment, Context, Posting, PostingFilter, ReadOptions, Topic, Update};
+use mesa_types::WalletId;
 use tokio::task::JoinHandle;
 
 use crate::checks::require;
@@ -31,6 +32,7 @@ struct RangeOutput {
     last_height: u64,
     /// The highest of its pages.
     complete_after_height: Option<u64>,
+    new_customers: BTreeSet<WalletId>,
 }
 
 /// The read of the blocks after the preceding range. Its output ends at a height up to `last_height`.
@@ -54,6 +56,7 @@ pub struct PostingFeed {
     /// The latest block that was read from the server.
     tip: Context,
     complete_after_height: Option<u64>,
+    new_customers: BTreeSet<WalletId>,
     range_blocks: u64,
     ranges: VecDeque<RangeRead>,
     subscription: Option<Subscription>,
@@ -77,6 +80,7 @@ impl Client {
             height,
             tip,
             complete_after_height: None,
+            new_customers: BTreeSet::new(),
             range_blocks,
             ranges: VecDeque::new(),
             subscription: None,
@@ -105,6 +109,7 @@ async fn read_range(
     last_height: u64,
 ) -> Result<RangeOutput, ClientError> {
     let (mut postings, mut complete_after_height) = (Vec::<Posting>::new(), Some(0));
+    let mut new_customers = BTreeSet::new();
     loop {
         let mesa_api::Response { context, value: page } = client.read(&request, options).await?;
         require!(
@@ -122,17 +127,23 @@ async fn read_range(
             request.cursor
         );
         postings.extend(page.items);
+        new_customers.extend(page.new_customers);
         complete_after_height =
             complete_after_height.zip(page.complete_after_height).map(|(first, second)| first.max(second));
         request.cursor = page.next_cursor;
         match &postings[..] {
             _ if request.cursor.is_none() => {
-                return Ok(RangeOutput { postings, last_height, complete_after_height });
+                return Ok(RangeOutput { postings, last_height, complete_after_height, new_customers });
             }
             [first, .., last] if postings.len() >= MAX_PAGE_POSTINGS && first.height < last.height => {
                 let height = last.height - 1;
                 postings.truncate(postings.partition_point(|posting| posting.height <= height));
-                return Ok(RangeOutput { postings, last_height: height, complete_after_height });
+                return Ok(RangeOutput {
+                    postings,
+                    last_height: height,
+                    complete_after_height,
+                    new_customers,
+                });
             }
             _ => {}
         }
@@ -149,6 +160,12 @@ impl PostingFeed {
     /// that has removed the filter's guardian. It is `None` without a guardian, and for a node of release 0.4.0.
     pub fn get_complete_after_height(&self) -> Option<u64> {
         self.complete_after_height
+    }
+
+    /// Returns the `newCustomers` of the last batch: the wallets that have named the filter's guardian in its blocks. It
+    /// may also have those of some later blocks.
+    pub fn get_new_customers(&self) -> &BTreeSet<WalletId> {
+        &self.new_customers
     }
 
     /// Waits for the next blocks. It is safe to cancel, and to call again after an error.
@@ -173,6 +190,7 @@ impl PostingFeed {
             Some(subscription) => {
                 let notification = subscription.receive_notification().await?;
                 self.complete_after_height = notification.complete_after_height;
+                self.new_customers = BTreeSet::from_iter(notification.new_customers);
                 match notification.update {
                     Update::Postings { postings } => {
                         (postings, notification.context.height, notification.block_id)
@@ -207,9 +225,9 @@ impl PostingFeed {
             self.ranges.push_back(self.start_range(height, self.tip.height.min(height + self.range_blocks)));
         }
         let result = (&mut self.ranges[0].task).await;
-        let RangeOutput { postings, last_height: height, complete_after_height } =
+        let RangeOutput { postings, last_height: height, complete_after_height, new_customers } =
             result.map_err(|error| ClientError::from_transport("a validator", error))??;
-        self.complete_after_height = complete_after_height;
+        (self.complete_after_height, self.new_customers) = (complete_after_height, new_customers);
         let last_height = self.ranges.pop_front().map_or(height, |range| range.last_height);
         let block_count = height - self.height;
         let target_count = block_count * MAX_PAGE_POSTINGS as u64 / 2 / postings.len().max(1) as u64;

@@ -1,6 +1,7 @@
 //! The postings feed: one decoded row for each change of a balance (`journal/postings.md`).
 
 use std::cmp::Ordering;
+use std::collections::BTreeSet;
 
 use mesa_api::limits::MAX_PAGE_POSTINGS;
 use mesa_api::methods::GetPostings;
@@ -10,7 +11,7 @@ use mesa_api::{
 use mesa_served_check::{AuditedOwner, Execution};
 use mesa_storage::{ReadLevel, StateView};
 use mesa_types::state::Account;
-use mesa_types::{AccountId, BlockHeader, Event, Instruction, ReceiptView, Transaction};
+use mesa_types::{AccountId, BlockHeader, Code, Event, Instruction, ReceiptView, Transaction, WalletId};
 use rustc_hash::FxHashMap;
 
 use super::{IndexedBlock, read_block};
@@ -196,6 +197,17 @@ impl<'a> AccountCache<'a> {
 }
 
 impl IndexedBlock {
+    /// Returns the wallets whose applied `set_guardians` names `guardian`. This needs no record of removals.
+    pub(crate) fn list_new_customers(&self, guardian: Option<WalletId>) -> BTreeSet<WalletId> {
+        let Some(guardian) = guardian else { return BTreeSet::new() };
+        let (block, receipts, _) = self.get_parts();
+        let select_sender = |(entry, receipt): (_, ReceiptView<'_>)| {
+            let (wallet, guardians) = Transaction::peek_guardians(entry)?;
+            (receipt.get_code() == Code::Applied && guardians.contains(&guardian)).then_some(wallet)
+        };
+        block.iter_entries().zip(receipts.iter()).filter_map(select_sender).collect()
+    }
+
     /// Returns the checked rows of the receipts from `first_index` on. If it stops at `row_limit` rows, it also returns
     /// the index of the last receipt.
     pub(super) fn select_postings(
@@ -253,7 +265,7 @@ impl HistoryRead for GetPostings {
         let mut cursor =
             backend.parse_cursor(self.cursor.as_deref())?.map_or(start, |cursor| cursor.max(start));
         let end = (self.max_height.unwrap_or(u64::MAX).min(context.height), u32::MAX);
-        let (mut items, mut byte_count) = (Vec::new(), 0);
+        let (mut items, mut new_customers, mut byte_count) = (Vec::new(), BTreeSet::new(), 0);
         while cursor < end && items.len() < limit && byte_count < PAGE_RECEIPT_BYTE_TARGET {
             let (height, index) =
                 cursor.1.checked_add(1).map_or((cursor.0 + 1, 0), |index| (cursor.0, index));
@@ -265,11 +277,12 @@ impl HistoryRead for GetPostings {
             let (rows, last_index) =
                 block.select_postings(backend, filter, context.commitment, index, limit - items.len())?;
             items.extend(rows);
+            new_customers.extend(block.list_new_customers(self.guardian));
             byte_count += block.get_parts().1.as_bytes().len().max(MIN_BLOCK_BYTES);
             cursor = (height, last_index.unwrap_or(u32::MAX));
         }
         let page = Page::new(items, (cursor < end).then(|| backend.format_cursor(cursor)));
         let complete_after_height = self.guardian.map(|_| backend.store.get_removal_start_height());
-        Ok(Page { complete_after_height, ..page })
+        Ok(Page { complete_after_height, new_customers: Vec::from_iter(new_customers), ..page })
     }
 }

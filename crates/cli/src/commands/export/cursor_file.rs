@@ -1,8 +1,8 @@
 //! Keeps each row of an export in its output exactly once.
 //!
 //! The cursor file has the last exported block and the output's length at that block. The output is durable before the
-//! cursor file is replaced. Rows beyond that length may be another program's, so a restart does not remove them. It
-//! compares them with the rows that it would write.
+//! cursor file is replaced. Rows beyond that length may be another program's, so a restart compares them with the
+//! rows that it would write, and removes only rows that it writes again.
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read, Seek, SeekFrom};
@@ -218,16 +218,47 @@ impl CursorFile {
         if metadata.len() > self.total_bytes { self.report_foreign_bytes() } else { Ok(()) }
     }
 
-    /// Appends those of `lines` that an interrupted run has not written.
-    pub fn append_rows(&mut self, lines: &[u8]) -> anyhow::Result<()> {
-        self.check_output()?;
-        let mut present = vec![0; (self.total_bytes - self.verified_bytes).min(lines.len() as u64) as usize];
+    /// Returns how many bytes of `lines` an interrupted run may have written.
+    fn count_present_bytes(&self, lines: &[u8]) -> usize {
+        (self.total_bytes - self.verified_bytes).min(lines.len() as u64) as usize
+    }
+
+    /// Returns whether the output's unverified bytes equal `lines`, up to the end of the shorter one.
+    pub fn matches_output(&self, lines: &[u8]) -> anyhow::Result<bool> {
+        let mut present = vec![0; self.count_present_bytes(lines)];
         if !present.is_empty() {
+            self.check_output()?;
             self.get_reader()?
                 .read_exact_at(&mut present, self.verified_bytes)
                 .context("cannot read the output")?;
         }
-        let Some(missing) = lines.strip_prefix(&present[..]) else { return self.report_foreign_bytes() };
+        Ok(lines.starts_with(&present))
+    }
+
+    /// Returns the bytes after the rows that this export has read.
+    pub fn read_unverified_bytes(&self) -> anyhow::Result<impl BufRead> {
+        let mut reader = self.get_reader()?;
+        reader.seek(SeekFrom::Start(self.verified_bytes)).context("cannot read the output")?;
+        Ok(BufReader::new(reader.take(self.total_bytes - self.verified_bytes)))
+    }
+
+    /// Truncates the output to the rows that this export has read.
+    pub fn remove_unverified_bytes(&mut self) -> anyhow::Result<()> {
+        self.check_output()?;
+        self.output.set_len(self.verified_bytes).context("cannot truncate the output")?;
+        // A power loss must not leave new rows in front of the removed bytes.
+        self.output.sync_data().context("cannot truncate the output")?;
+        self.total_bytes = self.output.seek(SeekFrom::Start(self.verified_bytes))?;
+        Ok(())
+    }
+
+    /// Appends those of `lines` that an interrupted run has not written.
+    pub fn append_rows(&mut self, lines: &[u8]) -> anyhow::Result<()> {
+        self.check_output()?;
+        if !self.matches_output(lines)? {
+            return self.report_foreign_bytes();
+        }
+        let missing = &lines[self.count_present_bytes(lines)..];
         std::io::Write::write_all(&mut self.output, missing).context("cannot write the output")?;
         self.verified_bytes += lines.len() as u64;
         self.total_bytes += missing.len() as u64;

@@ -1,8 +1,8 @@
 //! Detects the customers whose last postings an export with `--guardian` may lack.
 //!
 //! A node omits a former customer only if it has not recorded the removal of the guardian, and only in the blocks up to
-//! its `completeAfterHeight`. A wallet with an exported row is tracked until the export has read the blocks up to the
-//! state in which a check has seen its removal.
+//! its `completeAfterHeight`. A wallet that has an exported row, or has named the guardian in an exported block, is tracked
+//! until the export has read the blocks up to the state in which a check has seen its removal.
 
 use std::collections::BTreeSet;
 use std::io::BufRead;
@@ -21,7 +21,8 @@ const CONCURRENT_READS: usize = 32;
 struct Gap {
     /// Their `completeAfterHeight`, if they all had the same one.
     height: Option<u64>,
-    /// The wallets with a row from the node with that `height`, which therefore knows them as customers.
+    /// The wallets that the node with that `height` knows as customers: they have a row from it, or have named the
+    /// guardian above that height.
     selected_wallets: BTreeSet<WalletId>,
 }
 
@@ -62,10 +63,12 @@ impl Customers {
         self.wallets.len()
     }
 
-    /// Adds the `postings` of the blocks after `after_height`. Returns whether those may lack a former customer.
+    /// Adds the `postings` and the `new_customers` of the blocks after `after_height`. Returns whether those blocks may
+    /// lack a former customer.
     pub fn add_batch(
         &mut self,
         postings: &[Posting],
+        new_customers: &BTreeSet<WalletId>,
         after_height: u64,
         complete_after_height: Option<u64>,
     ) -> bool {
@@ -80,8 +83,9 @@ impl Customers {
             && gap.height.is_some_and(|height| Some(height) == complete_after_height)
         {
             gap.selected_wallets.extend(wallets.clone());
+            gap.selected_wallets.extend(new_customers.iter().filter(|_| !has_gap));
         }
-        self.wallets.extend(wallets);
+        self.wallets.extend(wallets.chain(new_customers.iter().copied()));
         has_gap
     }
 
@@ -140,7 +144,7 @@ pub fn describe_gap(after_height: u64, complete_after_height: Option<u64>) -> St
 /// Returns the line that reports a former customer.
 pub fn describe_removal(wallet: WalletId, guardian: WalletId) -> String {
     format!(
-        "wallet {wallet} has removed guardian {guardian}, so the output may lack the postings after its last row; read \
+        "wallet {wallet} has removed guardian {guardian}, so the output may lack its postings, or those after its last row; read \
          them with `mesa statement {wallet}`, for which a private node needs that wallet's or a participant's --access-key"
     )
 }
