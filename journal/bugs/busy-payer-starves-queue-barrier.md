@@ -17,4 +17,4 @@ Rejected, without a trial:
 
 **Cost.** Up to 2,048 minimum fees per lease, and only after a wholly superseded round of 1,024. One more proof of the nonce per round of `noop`s. A payer that consumes over 2,048 nonces during one signature and one round trip still supersedes every round.
 
-**Test.** `test_barrier_executes_beside_a_busy_payer`, with both languages' workers.
+**Test.** `test_barrier_executes_beside_a_busy_payer`, with both languages' workers. `known_issue_payer_of_3000_nonces_per_round_trip_starves_the_queue` shows the remaining limit in Rust's count of `noop`s, which Python shares. A test with real rounds of that size did not end within 150 s on a loaded host.

@@ -17,12 +17,15 @@ Rejected:
 - Proving every nonce, without a clock. A busy payer [outruns the proofs](queue-restore-check-regressions.md), and the later transactions of a round execute before its first is known to be superseded.
 - A new [barrier](replayed-nonce-hides-queue-restore.md) after each lapse. It needs all open rounds to end, and would limit a slow worker to one transaction per finality.
 
-**Remaining limits.** Each needs a worker that continues against step 1, and one more fault: its clock stood still during the pause, a faulty node replays the nonce for its check, or it ends between a binding that followed the pause and that check.
+**A holder that ends before its check.** It had stored a round after the pause, and its successor sent that round to resolve it, before its own check. This entry had called that unavoidable, because the round may have been sent. But the holder sends nothing before its check, so only the successor did.
+A new dispatcher now checks the nonces from the checkpoint on first, if an open transaction can still execute. Those proofs were due anyway, but the open payments' outcomes now wait for them. Test: `test_successor_checks_the_store_before_it_sends_an_open_transaction`.
+
+**Remaining limits.** Each needs a worker that continues against step 1, and one more fault: its clock stood still during the pause, or a faulty node replays the nonce for its check or its successor's.
 
 No check closes these while a worker has several transactions in flight, or signs past a busy payer. Take two histories. In one, the holder's own transaction or another payer's consumes the nonce N. In the other, the holder is paused, a second worker pays an id with N, and the store is restored.
-The holder's memory and its store are equal in both. Only its clock and a node's answer can differ, and the first two faults remove those. Its transaction with N + 1 executes in both, because the ledger does not tie a transaction to the one before it. In the third case, its successor finds a stored transaction that may have been sent, which any node can still execute.
+The holder's memory and its store are equal in both. Only its clock and a node's answer can differ, and the two faults remove those. Its transaction with N + 1 executes in both, because the ledger does not tie a transaction to the one before it.
 
-One design closes them: a single transaction at a time, stored only after every lower nonce is proven. It pays one batch per finality, and nothing beside a busy payer, so it was not built. Step 1 would still be needed, because a paused worker can also send a transaction that the restored store lacks, and [no check sees a pending one](restored-queue-store.md). This is an argument, and has no test.
+One design closes them: a single transaction at a time, stored only after every lower nonce is proven. SLOWFIX Step 1 would still be needed, because a paused worker can also send a transaction that the restored store lacks, and [no check sees a pending one](restored-queue-store.md). `test_known_issue_replayed_nonce_hides_a_restore_from_a_paused_worker` is expected to fail.
 
 **Cost.** A lapse delays the next round by the proofs of the open rounds and of other payers' transactions since the checkpoint. An idle worker proves up to 256 transactions of other payers per 5 s (Python: 64) for its whole lease. A worker under load no longer proves its own open transactions every 5 s in the first 45 s of its lease. The speed was not measured.
 

@@ -1,5 +1,6 @@
 """A queue's store loses commits. Each scenario runs with the workers of both languages."""
 
+import asyncio
 import contextlib
 import json
 import math
@@ -363,11 +364,8 @@ async def test_barrier_executes_beside_a_busy_payer(launcher: Launcher, alice: W
     assert await read_paid_amount(alice.client) == 1
 
 
-@known_issue
 @needs_sqlite
-async def test_known_issue_busy_payer_supersedes_every_round_of_a_payment(
-    launcher: Launcher, alice: Wallet, location: str
-) -> None:
+async def test_payment_executes_beside_a_busy_payer(launcher: Launcher, alice: Wallet, location: str) -> None:
     """After the barrier, another payer consumes 100 nonces before each of 10 rounds reaches the node."""
     round_nonces, max_round_count = set[int](), 10
 
@@ -387,8 +385,7 @@ async def test_known_issue_busy_payer_supersedes_every_round_of_a_payment(
         proxy.alter_request = consume_nonces
         assert (await worker.submit_payment("INV-2")).code == "applied"
     assert await read_paid_amount(alice.client) == 2
-    if len(round_nonces) == max_round_count:
-        raise KnownIssueError("the payment executed only after the other payer had stopped")
+    assert 1 < len(round_nonces) < max_round_count
 
 
 @needs_sqlite
@@ -493,6 +490,90 @@ async def test_paused_lease_holder_sends_nothing_after_a_restore(
         results = await worker.submit_payments({"A": 1, "INV-1": 1}, is_settlement=True)
     assert all(STOP_MESSAGE in result.code for result in results)
     assert await read_paid_amount(client) == 2
+
+
+@needs_sqlite
+async def test_successor_checks_the_store_before_it_sends_an_open_transaction(
+    launcher: Launcher, client: Client, location: str
+) -> None:
+    """The holder stores two settlements and ends without sending them, as before its check after a pause.
+
+    A worker on a copy supersedes only the first.
+    """
+    query = "SELECT count(*) FROM mesa_payments WHERE transaction_id IS NOT NULL"
+    dropped_ids = set[int]()
+
+    def drop_submission(request: Any) -> None:
+        if "transactions" in (request.get("params") or {}):
+            dropped_ids.add(request["id"])
+            request["method"], request["params"] = "getSlot", {}
+
+    def report_overload(_: str, message: Any) -> None:
+        if message.get("id") in dropped_ids:
+            dropped_ids.remove(message["id"])
+            replace_with_error(message, 2000, "overloaded")
+
+    async with (
+        run_proxy(launcher.addresses[0]) as proxy,
+        replace(launcher, addresses=[proxy.address]).run_worker("create", location) as worker,
+    ):
+        await worker.submit_payment("INV-0")
+        execute_sql(location, f"VACUUM INTO '{location}.2'")
+        proxy.alter_request, proxy.alter_message = drop_submission, report_overload
+        submission = asyncio.create_task(worker.submit_payments({"A": 1, "INV-1": 1}, is_settlement=True))
+        await wait_until(lambda: execute_sql(location, query) == ["3"])
+        submission.cancel()
+        await asyncio.wait([submission])
+    await launcher.pay_once("open", f"{location}.2")
+    async with launcher.run_worker("open", location) as worker:
+        assert STOP_MESSAGE in (await worker.submit_payment("INV-2")).code
+    assert await read_paid_amount(client) == 2
+
+
+@known_issue
+@needs_sqlite
+async def test_known_issue_replayed_nonce_hides_a_restore_from_a_paused_worker(
+    launcher: Launcher, client: Client, location: str
+) -> None:
+    """A worker on a copy pays during the pause. The node replays the state until the next submission."""
+    accounts, old_results, is_replaying = dict[int, Any](), dict[Any, Any](), False
+
+    def observe_request(request: Any) -> None:
+        nonlocal is_replaying
+        params = request.get("params") or {}
+        accounts[request["id"]] = params.get("account")
+        is_replaying &= "transactions" not in params
+
+    def replay_state(method: str, message: Any) -> None:
+        if method in ("getAccountProof", "getStateProof", "getWallet") and "result" in message:
+            key = method, accounts[message["id"]]
+            if is_replaying and key in old_results:
+                message["result"] = old_results[key]
+            old_results[key] = message["result"]
+
+    async with run_proxy(launcher.addresses[0]) as proxy:
+        proxy.alter_request, proxy.alter_message = observe_request, replay_state
+        async with replace(launcher, addresses=[proxy.address]).run_worker("create", location) as worker:
+            await worker.submit_payment("INV-0")
+            # The outcome precedes the barrier's check, and this payment follows that.
+            await worker.submit_payments({"INV-2": 1}, is_settlement=True)
+            execute_sql(location, f"VACUUM INTO '{location}.2'")
+            worker.process.send_signal(signal.SIGSTOP)
+            is_replaying = True
+            await launcher.pay_once("open", f"{location}.2")
+            worker.process.send_signal(signal.SIGCONT)
+            # One commit stores both settlements, so that one round has them.
+            insertions = "".join(
+                "INSERT INTO mesa_payments (payment_id, instruction, resources, chain_id) SELECT "
+                f"'{name}', instruction, resources, chain_id FROM mesa_payments WHERE payment_id = 'INV-2'; "
+                for name in ("A", "INV-1")
+            )
+            await asyncio.to_thread(execute_sql, location, f"BEGIN IMMEDIATE; {insertions} COMMIT")
+            results = await worker.submit_payments({"A": 1, "INV-1": 1}, is_settlement=True)
+    assert STOP_MESSAGE in results[0].code
+    if await read_paid_amount(client) == 4:
+        raise KnownIssueError("INV-1 was paid twice")
+    assert await read_paid_amount(client) == 3
 
 
 @needs_sqlite

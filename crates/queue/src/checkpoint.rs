@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use mesa_client::api::limits::MAX_BATCH_TRANSACTIONS;
 use mesa_client::api::{Commitment, ReadOptions};
 use mesa_client::{Resolution, SignedTransaction, Wallet};
 use mesa_types::{Instruction, TransactionId, is_trade_nonce};
@@ -18,7 +17,10 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::progress::Progress;
-use crate::round::{Group, Resolutions, decode_transaction, sign_groups, submit_bindings};
+use crate::round::{
+    Group, Resolutions, decode_transaction, decode_transactions, increase_noop_count, resolve_bindings,
+    sign_groups, submit_bindings,
+};
 use crate::store::Ending;
 use crate::{QueueError, Worker};
 
@@ -101,7 +103,7 @@ pub(crate) struct StoreCheck<'a> {
 }
 
 impl<'a> StoreCheck<'a> {
-    /// Checks the nonces from the checkpoint on.
+    /// Resolves what earlier dispatchers have left, and checks the nonces from the checkpoint on.
     pub(crate) async fn start_check(
         worker: &'a Worker,
         mut wallet: Wallet,
@@ -110,11 +112,23 @@ impl<'a> StoreCheck<'a> {
         let store = &worker.store;
         let mut chain_nonce = wallet.read_wallet_nonce().await?;
         let marker = store.open_checkpoint(chain_nonce).await?;
+        wallet.set_marker(marker);
+        let check = Self { worker, wallet: wallet.into(), marker, progress, has_barrier: false.into() };
+        let (wallet, bindings) = (&check.wallet, store.read_open_bindings().await?);
+        // Resolving sends them, and their worker may have ended before its check after a lapse.
+        if decode_transactions(wallet, &bindings)?.iter().any(|item| item.envelope.nonce >= chain_nonce) {
+            check.advance_checkpoint(chain_nonce, None, || check.report_progress()).await?;
+        }
+        if !bindings.is_empty() {
+            let resolutions = resolve_bindings(wallet, bindings).await?;
+            store.record_resolutions(&worker.get_lease_token(), &resolutions, 0).await?;
+            chain_nonce = wallet.read_wallet_nonce().await?;
+        }
         if let Some(binding) = store.get_last_binding()
             && store.find_missing_id(&[binding.transaction_id]).await?.is_some()
         {
             // It may be pending. A worker of 0.4.0 also deletes a transaction that cannot execute.
-            let transaction = decode_transaction(&wallet, &binding)?;
+            let transaction = decode_transaction(wallet, &binding)?;
             if let Resolution::Executed(_) =
                 wallet.cancel_transaction(&transaction, Commitment::Finalized).await?
             {
@@ -123,8 +137,6 @@ impl<'a> StoreCheck<'a> {
             store.clear_last_binding();
             chain_nonce = wallet.read_wallet_nonce().await?;
         }
-        wallet.set_marker(marker);
-        let check = Self { worker, wallet: wallet.into(), marker, progress, has_barrier: false.into() };
         // A long backlog gets its barrier first, because a busy payer extends it during the proofs.
         if !check.advance_checkpoint(chain_nonce, Some(Instant::now()), || check.report_progress()).await? {
             check.verify_store(None).await?;
@@ -198,7 +210,7 @@ impl<'a> StoreCheck<'a> {
             let bindings = sign_groups(&self.wallet, groups).await?;
             let nonce = decode_transaction(&self.wallet, &bindings[0])?.envelope.nonce;
             if !has_payments {
-                noop_count = (4 * noop_count).min(MAX_BATCH_TRANSACTIONS);
+                noop_count = increase_noop_count(noop_count);
             } else if !is_trade_nonce(nonce) {
                 // The transaction can then execute only directly after the checked nonces.
                 self.advance_checkpoint(nonce, None, || self.report_progress()).await?;

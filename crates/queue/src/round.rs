@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use futures_util::{StreamExt, TryStreamExt};
+use mesa_client::api::limits::MAX_BATCH_TRANSACTIONS;
 use mesa_client::api::{Commitment, ReadOptions, Response};
 use mesa_client::{ClientError, Outcome, Resolution, SignedTransaction, Wallet};
 use mesa_types::batch::{Payment, split_payments};
@@ -44,6 +45,11 @@ pub(crate) fn group_payments(
     groups
 }
 
+/// Returns the number of `noop`s after a round with `noop_count` that another payer has wholly superseded.
+pub(crate) fn increase_noop_count(noop_count: usize) -> usize {
+    (4 * noop_count).min(MAX_BATCH_TRANSACTIONS)
+}
+
 pub(crate) async fn sign_groups(wallet: &Wallet, groups: Vec<Group>) -> Result<Vec<Binding>, QueueError> {
     let (instructions, id_lists): (Vec<_>, Vec<_>) = groups.into_iter().unzip();
     let transactions = wallet.sign_instructions(instructions).await?;
@@ -62,7 +68,10 @@ pub(crate) fn decode_transaction(
     SignedTransaction::decode(&wallet.get_client().get_genesis().chain_id, binding.encoding.clone().into())
 }
 
-fn decode_transactions(wallet: &Wallet, bindings: &[Binding]) -> Result<Vec<SignedTransaction>, ClientError> {
+pub(crate) fn decode_transactions(
+    wallet: &Wallet,
+    bindings: &[Binding],
+) -> Result<Vec<SignedTransaction>, ClientError> {
     bindings.iter().map(|binding| decode_transaction(wallet, binding)).collect()
 }
 
@@ -130,6 +139,14 @@ mod tests {
     use mesa_types::{Code, Slot, TransactionId};
 
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "3000 nonces per round trip supersede every round")]
+    fn known_issue_payer_of_3000_nonces_per_round_trip_starves_the_queue() {
+        let noop_counts = std::iter::successors(Some(1), |count| Some(increase_noop_count(*count)));
+        let has_free_nonce = noop_counts.take(100).any(|noop_count| noop_count > 3000);
+        assert!(has_free_nonce, "3000 nonces per round trip supersede every round");
+    }
 
     #[test]
     fn no_outcome_comes_from_a_receipt_with_hidden_payments() {

@@ -15,13 +15,19 @@ from collections.abc import Callable, Iterable
 from ..concurrency import CONCURRENT_PROOFS, map_concurrently
 from ..errors import MesaError, RpcError
 from ..instructions import noop
-from ..item_limit import MAX_BATCH_TRANSACTIONS
 from ..models import is_trade_nonce
 from ..transactions import SignedTransaction, has_marker
 from ..wallet import Wallet
 from .errors import StoreIncompleteError
 from .progress import Progress
-from .round import Group, decode_transaction, sign_groups, submit_bindings
+from .round import (
+    Group,
+    decode_transaction,
+    increase_noop_count,
+    resolve_bindings,
+    sign_groups,
+    submit_bindings,
+)
 from .store import Execution, Resolutions, Store
 
 _CHECKPOINT_SECONDS = 5
@@ -107,10 +113,19 @@ class StoreCheck:
         self._has_barrier, self._lock = False, asyncio.Lock()
 
     async def start_check(self) -> None:
-        """Gives the wallet the store's marker, and checks the nonces from the checkpoint on."""
+        """Resolves what earlier dispatchers have left, and checks the nonces from the checkpoint on.
+
+        It gives the wallet the store's marker.
+        """
         wallet, store = self._wallet, self._store
         chain_nonce = await read_wallet_nonce(wallet)
         wallet._marker = await store.open_checkpoint(chain_nonce)
+        if bindings := await store.read_open_bindings():
+            # Resolving sends them, and their worker may have ended before its check after a lapse.
+            if any(decode_transaction(wallet.client, item).nonce >= chain_nonce for item in bindings):
+                await self._advance_checkpoint(chain_nonce, self._report_progress)
+            await store.record_resolutions(await resolve_bindings(wallet, bindings))
+            chain_nonce = await read_wallet_nonce(wallet)
         if (binding := store.last_binding) and await store.find_missing_id([binding.transaction_id]):
             # It may be pending. A worker of 0.4.0 also deletes a transaction that cannot execute.
             resolution = await wallet.cancel_transaction(decode_transaction(wallet.client, binding))
@@ -179,7 +194,7 @@ class StoreCheck:
                 wallet, [first_group] if first_group else [(noop(), [])] * noop_count
             )
             if not first_group:
-                noop_count = min(4 * noop_count, MAX_BATCH_TRANSACTIONS)
+                noop_count = increase_noop_count(noop_count)
             elif not is_trade_nonce(nonce := decode_transaction(wallet.client, bindings[0]).nonce):
                 # The transaction can then execute only directly after the checked nonces.
                 await self._advance_checkpoint(nonce, self._report_progress)

@@ -8,6 +8,7 @@ from ..client import Client, ReadOptions
 from ..concurrency import map_concurrently
 from ..errors import RpcError
 from ..instructions import Instruction, Payment, count_payments, split_payments
+from ..item_limit import MAX_BATCH_TRANSACTIONS
 from ..models import Executed, Receipt, Refused
 from ..transactions import SignedTransaction
 from ..wallet import Wallet
@@ -37,6 +38,11 @@ def group_payments(rows: list[PaymentRow], cosigner_count: int, *, uses_batches:
         for batch in split_payments(from_account, payments.values(), cosigner_count + 1):
             groups.append((batch, list(itertools.islice(payment_ids, count_payments(batch)))))
     return groups
+
+
+def increase_noop_count(noop_count: int) -> int:
+    """Returns the number of `noop`s after a wholly superseded round with `noop_count`."""
+    return min(4 * noop_count, MAX_BATCH_TRANSACTIONS)
 
 
 async def sign_groups(wallet: Wallet, groups: list[Group]) -> list[Binding]:
