@@ -224,7 +224,7 @@ def test_export_replaces_only_its_own_uncommitted_rows_after_a_new_customer(
     run_command(cluster, "wallet set-guardians carol --key alice --commitment finalized")
     last_row = json.loads(rows.splitlines()[-1])
     foreign_rows = [last_row, last_row | {"height": 1 << 40}, last_row | {"wallet": CAROL}, "a log line"]
-    for content in [f"{json.dumps(row)}\n".encode() for row in foreign_rows]:
+    for content in [json.dumps(row, separators=(",", ":")).encode() + b"\n" for row in foreign_rows]:
         # This is the state after a kill between the rows and their commit.
         cursor_path.write_bytes(committed_cursor)
         output_path.write_bytes(rows + content)

@@ -367,12 +367,14 @@ async def test_barrier_executes_beside_a_busy_payer(launcher: Launcher, alice: W
 @needs_sqlite
 async def test_payment_executes_beside_a_busy_payer(launcher: Launcher, alice: Wallet, location: str) -> None:
     """After the barrier, another payer consumes 100 nonces before each of 10 rounds reaches the node."""
-    round_nonces, max_round_count = set[int](), 10
+    round_nonces, sent_nonces, max_round_count = set[int](), set[int](), 10
 
     async def consume_nonces(request: Any) -> None:
         if encodings := (request.get("params") or {}).get("transactions"):
             nonce = SignedTransaction.decode(launcher.cluster.chain_id, b64decode(encodings[0])).nonce
-            if nonce not in round_nonces and len(round_nonces) < max_round_count:
+            is_new_round = nonce not in sent_nonces
+            sent_nonces.update(range(nonce, nonce + len(encodings)))
+            if is_new_round and len(round_nonces) < max_round_count:
                 round_nonces.add(nonce)
                 await alice._refresh_nonce()
                 await alice.execute_instructions([instructions.noop()] * 100, "confirmed")

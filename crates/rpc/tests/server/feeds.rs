@@ -259,7 +259,7 @@ async fn guardian_filter_selects_a_former_customer_up_to_its_removal() {
         assert_eq!([page.complete_after_height, notification.complete_after_height], [Some(0); 2]);
         assert_eq!([page.new_customers, notification.new_customers], [[WalletId(2)]; 2]);
         // No posting has this asset.
-        let topic = Topic::Postings(PostingFilter { asset: Some(AssetId(1)), ..filter });
+        let topic = Topic::Postings(PostingFilter { asset: Some(AssetId(2)), ..filter });
         let mut subscription = client.subscribe(topic, Commitment::Confirmed, Some(1)).await.unwrap();
         let notification = subscription.receive_notification().await.unwrap();
         assert_eq!((notification.update, notification.new_customers), (Update::Slot, vec![WalletId(2)]));
