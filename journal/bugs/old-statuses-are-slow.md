@@ -31,6 +31,6 @@
 
 **Cost.** Up to 96 more threads and connections, twice the records in the memory of such a lookup, and 64 more verified blocks in a cache, at most 16 MiB.
 
-**Not shown.** We have not seen 0.82 s. At 20 ms and a load of 70 to 115, three alternating runs of a debug build took 2.0 to 2.4 s before and 1.4 to 1.6 s after. With a faster proxy, they took 2.2 to 2.7 s and 1.1 to 1.9 s, and 1.2 s without any delay, so that host's processors were the limit. The long run was not repeated, and its larger store has deeper trees. It stays a known issue until that run passes. What remains is a duration, which no test may assert.
+**Not shown.** We have not seen 0.82 s. At 20 ms and a load of 70 to 115, three alternating runs of a debug build took 2.0 to 2.4 s before and 1.4 to 1.6 s after. With a faster proxy, they took 2.2 to 2.7 s and 1.1 to 1.9 s, and 1.2 s without any delay, so that host's processors were the limit. The long run was not repeated, and its larger store has deeper trees. It stays a known issue until that run passes.
 
-**Tests.** `statuses_read_a_hundred_records_of_a_remote_store_at_once`, which reached only 64 concurrent reads before. The former expected failure keeps its workload and its bound of 41 requests per thread, as `the_read_threads_of_a_remote_store_suffice_for_the_requests_of_scattered_statuses`.
+**Tests.** `statuses_read_a_hundred_records_of_a_remote_store_at_once`, which reached only 64 concurrent reads before. `the_read_threads_of_a_remote_store_suffice_for_the_requests_of_scattered_statuses` bounds the requests per thread at 41. With a directory's threads, the same check is the expected failure `known_issue_scattered_statuses_take_too_many_requests_to_the_store`.
