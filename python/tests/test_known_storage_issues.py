@@ -415,3 +415,46 @@ def test_new_gateway_serves_the_blocks_below_a_lost_volume(network: Network) -> 
     )
     assert network.run_command(f"transaction {payment['id']} --rpc={gateway.address}")
     assert gateway.has_pruned(lost_height)
+
+
+@pytest.mark.parametrize("damage", ["zeroed", "emptied"])
+def test_sealed_archive_repairs_damaged_blocks_from_the_store(network: Network, damage: str) -> None:
+    """Over 300 blocks are damaged, which exceeds one batch of the repair."""
+    [validator], store = network.create_validators(1), network.directory / "store"
+    archive = network.create_node("archive", "archive", 20, 21)
+    # The stopped archive prevents a pruning.
+    tuning = [*PRUNING_SETTINGS, f"archive_addresses = ['{archive.address}']", format_store_setting(store)]
+    network.start_node(validator, *tuning)
+    validator.wait_for_blocks(1)
+    payment = network.run_command(f"transfer --key=alice --to=bob --amount=7 --rpc={validator.address}")
+
+    def read_record(node: Node) -> Any:
+        response = post_request(node.address, "getTransaction", id=payment["id"], minContextSlot=0)
+        return response.get("result", {}).get("value")
+
+    wait_until("the payment is finalized", lambda: read_record(validator))
+    record = read_record(validator)
+    min_height = max(record["height"], 300)
+
+    def list_snapshot_heights() -> list[int]:
+        return [int(path.stem) for path in validator.directory.glob("data/snapshots/[0-9]*.snapshot")]
+
+    # The archive's replay would repair the blocks above its snapshot.
+    wait_until("each snapshot is later", lambda: min(list_snapshot_heights(), default=0) > min_height)
+    validator.kill_process()
+    network.run_command(
+        "recover successor --genesis mesa-data/genesis.json --output-dir next mesa-data/validator-0/data"
+    )
+    snapshot_height = max(list_snapshot_heights())
+    network.start_node(validator, *tuning)
+    wait_until("the archive's history is sealed", lambda: read_sealed_height(store) >= snapshot_height)
+    validator.kill_process()
+    data_directory = network.directory / "next/predecessor/data"
+    for path in data_directory.glob("history/*/data"):
+        path.write_bytes(bytes(path.stat().st_size if damage == "zeroed" else 0))
+    archive.settings.append(f"successor_genesis_file = '{network.directory}/next/genesis.json'")
+    network.start_node(archive, format_store_setting(store, is_writer=False), data_directory=data_directory)
+    wait_until("the archive serves the payment", lambda: read_record(archive))
+    assert read_record(archive) == record
+    wait_until("the archive is ready", lambda: read_readiness(archive)[0] == 200)
+    assert "history repaired" in archive.read_log()

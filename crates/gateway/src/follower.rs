@@ -167,7 +167,7 @@ pub fn read_conflict(data_directory: &Path) -> anyhow::Result<Option<String>> {
 }
 
 /// Replaces damaged and missing blocks of the history with ancestors of the stored chain. A range that no source has
-/// does not delay the later ones.
+/// does not delay the later ones. The history store supplies the damaged blocks that the sources have not.
 pub(crate) fn repair_history(
     store: &Arc<ChainStore>,
     freshness: &Freshness,
@@ -188,16 +188,38 @@ pub(crate) fn repair_history(
                     break;
                 };
                 blocks.truncate((heights.end - heights.start) as usize);
-                // The stored blocks on the two sides of `heights` are then of different chains.
-                if let Err(conflict) = check_adjacent_blocks(store, &blocks) {
-                    freshness.record_halt(conflict.to_string());
+                if !store_repaired_blocks(store, freshness, &blocks)? {
                     return Ok(());
                 }
-                store.backfill_blocks(&blocks)?;
-                tracing::info!(first_height = heights.start, block_count = blocks.len(), "history repaired");
                 heights.start += blocks.len() as u64;
+            }
+        }
+        // Each repaired block gives the result hash of its parent.
+        for mut heights in store.list_damaged_heights().into_iter().rev() {
+            while let Some(blocks) = sources.fetch_replacement_blocks(&heights) {
+                if !store_repaired_blocks(store, freshness, &blocks)? {
+                    return Ok(());
+                }
+                heights.end = blocks[0].block.get_header().height;
             }
         }
         std::thread::sleep(REPAIR_POLL_INTERVAL);
     }
+}
+
+/// Stores the verified, consecutive `blocks`. Returns false after a halt.
+fn store_repaired_blocks(
+    store: &Arc<ChainStore>,
+    freshness: &Freshness,
+    blocks: &[StoredBlock],
+) -> anyhow::Result<bool> {
+    // The stored blocks on the two sides of the defect are then of different chains.
+    if let Err(conflict) = check_adjacent_blocks(store, blocks) {
+        freshness.record_halt(conflict.to_string());
+        return Ok(false);
+    }
+    store.backfill_blocks(blocks)?;
+    let first_height = blocks[0].block.get_header().height;
+    tracing::info!(first_height, block_count = blocks.len(), "history repaired");
+    Ok(true)
 }

@@ -102,6 +102,25 @@ impl Sources {
         .await
     }
 
+    /// Returns the last blocks of the damaged `heights` that the history store has. They are verified like those of a node,
+    /// because no hash covers their confirmations.
+    pub fn fetch_replacement_blocks(&self, heights: &Range<u64>) -> Option<Vec<StoredBlock>> {
+        let (blocks, result_hash) = self.store.read_replacement_blocks(heights)?;
+        let heights = blocks[0].block.get_header().height..heights.end;
+        let convert_block = |StoredBlock { block, result, receipts, confirmation }| BatchBlock {
+            summary: BlockSummary { header: *block.get_header(), result },
+            payload: block.get_payload().to_vec(),
+            receipts: receipts.as_bytes().to_vec(),
+            confirmation,
+        };
+        let blocks = blocks.into_iter().map(convert_block).collect();
+        verify_linked_blocks(&self.sets.history, &heights, blocks, result_hash, ReceiptCheck::Verify)
+            .inspect_err(|error| {
+                tracing::debug!(?heights, "the history store's blocks are invalid: {error:#}")
+            })
+            .ok()
+    }
+
     /// Returns descendants of `tip`, or `None` after every source has failed once. Unless `is_tip_recent`, they must be
     /// linked to a hash in `verifier`, to which this adds one from the validators if it has none above `tip`.
     pub async fn fetch_next_blocks(

@@ -3,10 +3,15 @@
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 
+use mesa_types::Hash;
+
 use super::ChainStore;
 use crate::error::Result;
 use crate::history::block_file::BlockParts;
-use crate::{StorageHealth, StoredBlock};
+use crate::{CHECKPOINT_INTERVAL, StorageHealth, StoredBlock};
+
+/// A batch of [`ChainStore::read_replacement_blocks`] ends once its payloads and receipts have this many bytes.
+const REPLACEMENT_BYTE_TARGET: usize = 16 << 20;
 
 impl ChainStore {
     /// Returns the ranges of finalized heights that are not served, pruned and unlinked ones included, ascending.
@@ -39,6 +44,35 @@ impl ChainStore {
         ranges.extend(missing);
         ranges.sort_unstable_by_key(|range| range.start);
         ranges.into_iter().flat_map(|range| self.shared.history.list_storable_heights(range)).collect()
+    }
+
+    /// Returns the retained heights whose local blocks are damaged, ascending.
+    pub fn list_damaged_heights(&self) -> Vec<Range<u64>> {
+        let [damaged, _] = self.shared.history.list_defects(self.shared.get_history_height());
+        damaged
+    }
+
+    /// Reads a batch of consecutive blocks of `heights` from the history store. It ends at the highest one whose result hash
+    /// the local blocks or checkpoints give, and is returned with that hash. The caller must verify it.
+    pub fn read_replacement_blocks(&self, heights: &Range<u64>) -> Option<(Vec<StoredBlock>, Hash)> {
+        let view = self.shared.get_sealed_view()?;
+        let list_highest = |end_height| (heights.start..end_height).rev().take(CHECKPOINT_INTERVAL as usize);
+        let (last_height, result_hash) = list_highest(heights.end.min(view.end_height))
+            .find_map(|height| Some((height, self.shared.find_own_result_hash(height)?)))?;
+        let (mut blocks, mut byte_count) = (Vec::new(), 0);
+        for height in list_highest(last_height + 1) {
+            let Ok(stored) = view.read_height(height, |reader, head| reader.read_content(height, head))
+            else {
+                break;
+            };
+            byte_count += stored.block.get_payload().len() + stored.receipts.as_bytes().len();
+            blocks.push(stored);
+            if byte_count >= REPLACEMENT_BYTE_TARGET {
+                break;
+            }
+        }
+        blocks.reverse();
+        (!blocks.is_empty()).then_some((blocks, result_hash))
     }
 
     /// Returns the damaged heights up to `last_height` whose receipts are readable but wrong, ascending. Peers may have

@@ -68,7 +68,7 @@ fn describe_unlinked(height: u64, reason: impl std::fmt::Display) -> StorageErro
 
 impl Shared {
     /// Returns the result hash at `height` from the local blocks or the checkpoints.
-    pub(super) fn find_own_result_hash(&self, height: u64) -> Option<Hash> {
+    pub fn find_own_result_hash(&self, height: u64) -> Option<Hash> {
         let read_result = |height| {
             self.read_linked_row(height, |volume, row| Ok(volume.files.read_metadata(row)?.summary.result))
                 .ok()
