@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use mesa_api::methods::{GetSlot, GetWallet};
 use mesa_api::{Commitment, ReadOptions};
+use mesa_client::ClientError;
 use mesa_types::batch::BATCH_RULES_VERSION;
 use mesa_types::{Hash, Leg, Slot};
 
@@ -147,7 +148,13 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
             journal.append_record(Record::Completed)?;
         }
         journal.mark_reported(&payout.sender.state);
-        result.context("the payout stopped; run the same command again to continue")?;
+        let cause = result.as_ref().err().and_then(anyhow::Error::downcast_ref);
+        let remedy = match cause.is_some_and(ClientError::is_history_gap) {
+            true => "add an archive or another node that has the missing history to --rpc, and ",
+            false => "",
+        };
+        result
+            .with_context(|| format!("the payout stopped; {remedy}run the same command again to continue"))?;
         ensure!(
             remaining_count == 0,
             "{remaining_count} rows are not paid; see the result file, then run the same command again"

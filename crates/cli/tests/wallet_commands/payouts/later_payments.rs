@@ -240,6 +240,23 @@ fn payout_continues_its_search_after_its_start_is_pruned() {
 }
 
 #[test]
+fn payout_names_the_remedy_for_a_pruned_round() {
+    let report_pruned_nonces = |_: &str, request: &mut Value| {
+        (request["method"] == "getTransactionByNonce").then(|| build_pruned_response(request))
+    };
+    let shell = Shell::start(1);
+    write_list(&shell, "pay.csv", &["2,1,EUR,a", "2,20,EUR,b"]);
+    interrupt_payout(&shell, "pay.csv", true);
+    let address = shell.cluster.get_rpc_address(0);
+    let proxy = Proxy::start(&address, None);
+    proxy.set_faults(Faults { intercept_request: Some(report_pruned_nonces), ..Faults::default() });
+    let payout = format!("{PAY} --trust-node --rpc {}", proxy.address);
+    shell.assert_failure(&payout, "add an archive or another node that has the missing history to --rpc");
+    shell.run_text(&format!("{payout},{address}"));
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000021.00");
+}
+
+#[test]
 fn resumed_row_is_not_sent_after_its_id_was_paid_with_the_amount_of_another_row() {
     let shell = Shell::start(1);
     shell.write_file("pay.csv", "to,amount,asset,payment_id\n2,1,EUR,P1\n2,20,EUR,P2\n2,300,EUR,P3\n");
