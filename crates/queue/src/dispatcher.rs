@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use mesa_client::api::ReadOptions;
+use mesa_client::api::{ErrorCode, ReadOptions};
 use mesa_types::Instruction;
 use mesa_types::batch::BATCH_RULES_VERSION;
 use parking_lot::Mutex;
@@ -40,12 +40,24 @@ pub(crate) async fn run_dispatcher(worker: Arc<Worker>) {
         } else {
             let Err(error) =
                 tokio::try_join!(renew_lease(&worker, &progress), dispatch_payments(&worker, &progress));
+            let error = describe_failure(&error);
             tracing::warn!(%error, "the payment queue's dispatcher releases its lease");
             // After a failure, the lease times out instead.
-            worker.store.release_lease(&worker.get_lease_token(), &error.to_string()).await.ok();
+            worker.store.release_lease(&worker.get_lease_token(), &error).await.ok();
         }
         // Another worker may have a working connection or signer, so it gets the first chance.
         sleep(RETRY_DELAY).await;
+    }
+}
+
+/// Adds the remedy for pruned history, which no retry restores.
+fn describe_failure(error: &QueueError) -> String {
+    match error {
+        QueueError::Client(cause) if cause.get_code() == Some(ErrorCode::HistoryUnavailable) => format!(
+            "{error}; the queue sends no payment until it has proven the outcomes of its earlier transactions, so add \
+             an archive or another node that has this history to the client's addresses"
+        ),
+        _ => error.to_string(),
     }
 }
 

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import time
 
+from ..errors import RpcError
 from ..instructions import noop
 from ..wallet import Wallet
 from .checkpoint import StoreCheck
@@ -30,6 +31,16 @@ _IDLE_POLL_SECONDS = 0.02
 """That of a dispatcher that has had no payment for 64 times as long, and of a worker without the lease."""
 
 _logger = logging.getLogger(__package__)
+
+
+def _describe_failure(error: Exception) -> str:
+    """Adds the remedy for pruned history, which no retry restores."""
+    if isinstance(error, RpcError) and error.name == "history_unavailable":
+        return (
+            f"{error}; the queue sends no payment until it has proven the outcomes of its earlier "
+            "transactions, so add an archive or another node that has this history to the client's addresses"
+        )
+    return str(error)
 
 
 class Dispatcher:
@@ -59,11 +70,11 @@ class Dispatcher:
                     tasks.create_task(self._renew_lease())
                     tasks.create_task(self._dispatch_payments(tasks))
             except Exception as error:  # A signer can raise any exception.
-                cause = error.exceptions[0] if isinstance(error, ExceptionGroup) else error
+                cause = _describe_failure(error.exceptions[0] if isinstance(error, ExceptionGroup) else error)
                 _logger.warning("the payment queue's dispatcher failed, and will retry: %s", cause)
                 # After a failure, the lease times out instead.
                 with contextlib.suppress(StoreError):
-                    await self._store.release_lease(str(cause))
+                    await self._store.release_lease(cause)
             if self.is_closed:
                 return
             # Another worker may have a working connection or signer, so it gets the first chance.
