@@ -66,16 +66,12 @@ impl HistoryStoreOptions {
     pub fn build_config(&self, chain_id: ChainId) -> anyhow::Result<HistoryStoreConfig> {
         let client = BlockingClient::new(self.build_opener(chain_id).context("in [tuning.history_store]")?)?;
         let Self { is_writer, cache_bytes, snapshot_interval_blocks, .. } = *self;
-        let mut defaults = HistoryStoreConfig::new(Arc::new(client));
-        if self.location.contains("://") {
-            defaults.read_thread_count = HistoryStoreConfig::REMOTE_READ_THREAD_COUNT;
-        }
         Ok(HistoryStoreConfig {
             location: self.location.trim_end_matches('/').into(),
             is_writer,
             cache_bytes,
             snapshot_interval_blocks,
-            ..defaults
+            ..HistoryStoreConfig::new(Arc::new(client))
         })
     }
 

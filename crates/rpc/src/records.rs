@@ -16,10 +16,9 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::backend::{Backend, RpcResult, retry_outdated};
 use crate::history::PAGE_HASHED_RECEIPT_TARGET;
-use crate::statuses::STATUS_BATCH_SIZE;
 
-/// Each takes 8 bytes per receipt. They hold the blocks that one lookup has prefetched.
-const MAX_CACHE_ENTRIES: usize = STATUS_BATCH_SIZE;
+/// Each takes 8 bytes per receipt.
+const MAX_CACHE_ENTRIES: usize = 64;
 
 /// A block's nodes take half a byte per receipt.
 const CACHED_NODE_BLOCK_COUNT: usize = 8192;

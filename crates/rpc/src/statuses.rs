@@ -11,7 +11,7 @@ use mesa_api::{
     Commitment, Context, ErrorCode, Response, RpcError, SubmitResult, TransactionKey, TransactionStatus,
 };
 use mesa_served_check::{AuditedStatus, Submission};
-use mesa_storage::{HistoryStoreConfig, StorageError};
+use mesa_storage::StorageError;
 use mesa_types::{Envelope, SequenceId, Transaction, TransactionId};
 
 use crate::backend::{Backend, RpcResult, check_limit, retry_outdated, to_context, to_level};
@@ -20,9 +20,6 @@ use crate::records::EventBudget;
 pub(crate) const PENDING: TransactionStatus = TransactionStatus::Pending { missing_nonce: None };
 /// The transactions in one lookup of the history. It bounds the memory of a lookup and the length of a thread's turn.
 pub(crate) const LOOKUP_BATCH_SIZE: usize = 64;
-/// The transactions in one lookup of `getTransactionStatuses`. Each lookup waits for its slowest search of the history
-/// store, so it occupies all threads of that.
-pub(crate) const STATUS_BATCH_SIZE: usize = HistoryStoreConfig::REMOTE_READ_THREAD_COUNT;
 
 /// How the chain has ended a transaction.
 #[derive(Clone)]
@@ -96,7 +93,7 @@ impl Backend {
         })
     }
 
-    /// Finds how each of `transactions`, at most [`STATUS_BATCH_SIZE`], has ended. It returns fewer results if `budget`
+    /// Finds how each of `transactions`, at most [`LOOKUP_BATCH_SIZE`], has ended. It returns fewer results if `budget`
     /// is spent first. This may read the disk.
     pub fn find_outcomes(
         &self,
@@ -165,7 +162,7 @@ impl Backend {
         budget: &mut EventBudget,
     ) -> Vec<RpcResult<UncheckedResult>> {
         let mut results = Vec::new();
-        for transactions in transactions.chunks(STATUS_BATCH_SIZE) {
+        for transactions in transactions.chunks(LOOKUP_BATCH_SIZE) {
             if budget.is_spent() {
                 break;
             }

@@ -12,7 +12,7 @@ use mesa_rpc::RpcServer;
 use mesa_served_check::Reference;
 use mesa_storage::{HistoryStoreConfig, ObjectStore, ReadLevel, StoreConfig};
 use mesa_types::{ChainId, Slot};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 use serde_json::{Value, json};
 
 use crate::chain::TestChain;
@@ -28,20 +28,6 @@ struct SlowObjects {
     delay: Mutex<Duration>,
     /// The name of each object that was read, and that of the thread that read it.
     reads: Mutex<Vec<(String, Option<String>)>>,
-    /// The reads of blocks wait until this many more have started.
-    missing_read_count: Mutex<usize>,
-    reads_started: Condvar,
-}
-
-impl SlowObjects {
-    fn wait_for_concurrent_reads(&self) -> io::Result<()> {
-        let mut count = self.missing_read_count.lock();
-        *count = count.saturating_sub(1);
-        self.reads_started.notify_all();
-        let result =
-            self.reads_started.wait_while_for(&mut count, |count| *count > 0, Duration::from_secs(60));
-        if result.timed_out() { Err(io::ErrorKind::TimedOut.into()) } else { Ok(()) }
-    }
 }
 
 impl ObjectStore for SlowObjects {
@@ -52,9 +38,6 @@ impl ObjectStore for SlowObjects {
             self.reads.lock().push((name.into(), thread_name));
             let delay = *self.delay.lock();
             std::thread::sleep(delay);
-            if name.starts_with("blocks") {
-                self.wait_for_concurrent_reads()?;
-            }
         }
         self.objects.read_object(name, range)
     }
@@ -74,23 +57,13 @@ impl ObjectStore for SlowObjects {
 
 /// Returns a chain whose payments are pruned from its disk. Its store's pages are not cached.
 async fn build_pruned_chain(directory: &tempfile::TempDir) -> (Fixture, Arc<SlowObjects>) {
-    build_pruned_chain_with(directory, PAYMENT_COUNT, |config| config).await
-}
-
-async fn build_pruned_chain_with(
-    directory: &tempfile::TempDir,
-    payment_count: u64,
-    edit_config: impl FnOnce(HistoryStoreConfig) -> HistoryStoreConfig,
-) -> (Fixture, Arc<SlowObjects>) {
     let location = directory.path().display().to_string();
     let options = HistoryStoreOptions { location, is_writer: true, cache_bytes: 0, ..Default::default() };
-    let config = edit_config(options.build_config(ChainId([1; 32])).unwrap());
+    let config = options.build_config(ChainId([1; 32])).unwrap();
     let objects = Arc::new(SlowObjects {
         objects: config.objects.clone(),
         delay: Mutex::default(),
         reads: Mutex::default(),
-        missing_read_count: Mutex::default(),
-        reads_started: Condvar::new(),
     });
     let store_config = StoreConfig {
         history_store: Some(HistoryStoreConfig {
@@ -107,11 +80,11 @@ async fn build_pruned_chain_with(
     let chain = TestChain::with_store_config("test", 4, 0, |_| {}, store_config);
     let fixture = Fixture::start_on(chain, build_config()).await;
     fixture.chain.controls.lock().rules_version = Some(5);
-    (0..payment_count)
+    (0..PAYMENT_COUNT)
         .for_each(|nonce| _ = fixture.chain.confirm_block(&[fixture.sign_transfer(1, nonce, 1)]));
     wait_until(|| {
         fixture.confirm_empty_blocks(5);
-        !fixture.chain.store.has_local_block(payment_count + 100)
+        !fixture.chain.store.has_local_block(PAYMENT_COUNT + 100)
     })
     .await;
     objects.reads.lock().clear();
@@ -172,27 +145,6 @@ async fn statuses_read_the_blocks_of_their_records_concurrently() {
     let is_serial = |(_, thread_name): &&(String, Option<String>)| thread_name.is_some();
     let serial_count = objects.reads.lock().iter().rev().take_while(is_serial).count();
     assert!(serial_count < PAYMENT_COUNT as usize, "the call ended with {serial_count} serial reads");
-}
-
-#[tokio::test]
-async fn statuses_read_a_hundred_records_of_a_remote_store_at_once() {
-    let directory = tempfile::tempdir().unwrap();
-    // Each head and each chunk has its own page.
-    let edit_config = |config| HistoryStoreConfig {
-        page_bytes: 64,
-        cache_bytes: 8 << 20,
-        read_thread_count: HistoryStoreConfig::REMOTE_READ_THREAD_COUNT,
-        ..config
-    };
-    let (fixture, objects) = build_pruned_chain_with(&directory, 128, edit_config).await;
-    // Lookups would take turns at the pages that they share.
-    (1..=128).for_each(|height| _ = fixture.chain.store.read_summary(height).unwrap());
-    *objects.missing_read_count.lock() = 100;
-    let keys = Vec::from_iter((0..128).map(|nonce| fixture.compute_key(&fixture.sign_transfer(1, nonce, 1))));
-    let response = fixture.call_json("getTransactionStatuses", json!({ "transactions": keys })).await;
-    assert_eq!(*objects.missing_read_count.lock(), 0, "{response}");
-    let statuses = response["result"]["value"].as_array().unwrap();
-    assert_eq!(statuses.iter().filter(|status| status["status"] == "executed").count(), 128, "{response}");
 }
 
 #[tokio::test]

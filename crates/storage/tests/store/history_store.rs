@@ -220,27 +220,17 @@ fn a_batch_of_lookups_ends_each_search_at_its_record() {
     assert!(present_count < absent_count, "{present_count} reads, against {absent_count} for absent ids");
 }
 
-#[test]
-fn the_read_threads_of_a_remote_store_suffice_for_the_requests_of_scattered_statuses() {
-    assert_threads_suffice_for_statuses(HistoryStoreConfig::REMOTE_READ_THREAD_COUNT);
-}
-
-/// A directory has the default number of threads, also on a network file system.
+/// A long `mesa check-promises` needs 500 statuses within 820 ms, and a remote store takes 20 ms per request.
 #[test]
 #[should_panic(expected = "500 statuses take at least")]
 fn known_issue_scattered_statuses_take_too_many_requests_to_the_store() {
-    assert_threads_suffice_for_statuses(HistoryStoreConfig::new(MemoryObjects::new(0)).read_thread_count);
-}
-
-/// A long `mesa check-promises` needs 500 statuses within 820 ms, and a remote store takes 20 ms per request.
-fn assert_threads_suffice_for_statuses(thread_count: usize) {
     let (model, objects) = (ChainModel::new(1_010, 600).with_receipts_hashes(), MemoryObjects::new(0));
     let config = HistoryStoreConfig::new(objects.clone());
     let writer_config = HistoryStoreConfig { is_writer: true, volume_blocks: 333, ..config.clone() };
     let store_config =
         StoreConfig { history_store: Some(writer_config), index_memory_entries: 1 << 21, ..build_config() };
     SteppedNode::start(&model, 0, store_config).finalize_to(&model, 1_000).seal_and_merge();
-    let max_request_count = 820 / 20 * thread_count as u64;
+    let max_request_count = 820 / 20 * config.read_thread_count as u64;
     // One thread makes the same requests in every run.
     let history_store = Some(HistoryStoreConfig { read_thread_count: 1, ..config });
     let config =

@@ -78,9 +78,6 @@ pub struct HistoryStoreConfig {
 impl HistoryStoreConfig {
     /// The default of `cache_bytes`.
     pub const DEFAULT_CACHE_BYTES: u64 = 256 << 20;
-    /// The `read_thread_count` for a server, whose latency bounds a batch of lookups. On a single disk, so many requests
-    /// could wait for each other until their timeout.
-    pub const REMOTE_READ_THREAD_COUNT: usize = 128;
     /// A day at 10 ms slots.
     pub const DEFAULT_SNAPSHOT_INTERVAL_BLOCKS: u64 = 8_640_000;
 
