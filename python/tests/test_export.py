@@ -34,6 +34,14 @@ def pay_as_customer(cluster: Cluster, name: str, reference: str) -> None:
     run_command(cluster, f"wallet remove-guardians --key {name}")
 
 
+def downgrade_cursor_file(cluster: Cluster) -> None:
+    """Leaves the fields that release 0.4.0 writes."""
+    path = cluster.directory.parent / "postings.cursor"
+    content = json.loads(path.read_text())
+    names = ("version", "cursor", "filter", "output_inode", "output_bytes")
+    path.write_text(json.dumps({name: content[name] for name in names}))
+
+
 @pytest.mark.parametrize("tuning", [[], PRIVATE_TUNING], ids=["local", "private"])
 def test_export_has_a_former_customer_up_to_its_removal(tmp_path: Path, tuning: list[str]) -> None:
     with run_cluster(tmp_path / "mesa-data", 1, "slot_duration_ms=4", tuning=tuning) as cluster:
@@ -161,10 +169,7 @@ def test_export_fails_once_for_a_removal_that_the_node_lacks(
         run_command(cluster, f"wallet set-guardians carol --key {name}")
     run_command(cluster, EXPORT)
     if not has_customers:
-        cursor_path = cluster.directory.parent / "postings.cursor"
-        content = json.loads(cursor_path.read_text())
-        del content["customers"]
-        cursor_path.write_text(json.dumps(content))
+        downgrade_cursor_file(cluster)
     pay_as_customer(cluster, "bob", "CLOSING")
     restartable.restart_from_later_snapshot(keeps_record=False)
     pay_as_customer(cluster, "alice", "RECORDED")
@@ -186,6 +191,77 @@ def test_export_fails_once_for_an_unrecorded_customer_without_a_row(restartable:
     assert result.returncode == 1 and result.stderr.count("has removed guardian") == 1, result.stderr
     assert f"wallet {BOB} has removed guardian {CAROL}" in result.stderr
     assert "CLOSING" in run_command(cluster, f"statement {BOB}").stdout
+    assert run_command(cluster, EXPORT).stderr == ""
+
+
+async def test_export_fails_once_after_a_failover_within_a_range(cluster: Cluster) -> None:
+    run_command(cluster, "wallet set-guardians carol --key bob")
+    run_command(cluster, EXPORT)
+    run_command(cluster, "transfer --key bob --to carol --amount 10 --reference FIRST")
+    pay_as_customer(cluster, "bob", "CLOSING")
+    height = json.loads(run_command(cluster, "export postings --out all.jsonl --output json").stdout)[
+        "height"
+    ]
+
+    def limit_page(request: Any) -> None:
+        if request["method"] == "getPostings":
+            request["params"]["limit"] = 1
+
+    def omit_former_customer(page: Any) -> None:
+        """Only the page with the first payment is from a node that has recorded the removal."""
+        if all(row["reference"] != "FIRST" for row in page["items"]):
+            page.update(items=[], completeAfterHeight=height)
+
+    async with run_proxy(cluster.addresses[0]) as proxy:
+        proxy.alter_request, proxy.alterations["getPostings"] = limit_page, omit_former_customer
+        result = await asyncio.to_thread(run_command, cluster, f"{EXPORT} --rpc={proxy.address}", check=False)
+    assert read_references(cluster) == ["FIRST"]
+    assert result.returncode == 1 and f"wallet {BOB} has removed guardian" in result.stderr, result.stderr
+    assert run_command(cluster, EXPORT).stderr == ""
+
+
+@pytest.mark.parametrize("is_interrupted", [True, False], ids=["failed_check", "above_cursor"])
+async def test_export_fails_once_for_a_rejoin_before_its_check(
+    restartable: RestartableCluster, is_interrupted: bool
+) -> None:
+    cluster = restartable.cluster
+    run_command(cluster, "wallet set-guardians carol --key bob")
+    run_command(cluster, EXPORT)
+    pay_as_customer(cluster, "bob", "CLOSING")
+    restartable.restart_from_later_snapshot(keeps_record=False)
+
+    def rejoin_before_check(request: Any) -> None:
+        if request["method"] == "getWallet" and str(request["params"]["wallet"]) == str(BOB):
+            proxy.alter_request = lambda _: None
+            # Alice is a new customer, and must not be reported.
+            for name in ("alice", "bob"):
+                run_command(cluster, f"wallet set-guardians carol --key {name} --commitment finalized")
+            if is_interrupted:
+                request["params"]["wallet"] = "invalid"
+
+    async with run_proxy(f"http://{cluster.addresses[0]}") as proxy:
+        proxy.alter_request = rejoin_before_check
+        result = await asyncio.to_thread(run_command, cluster, f"{EXPORT} --rpc={proxy.address}", check=False)
+    assert result.returncode == int(is_interrupted), result.stderr
+    result = run_command(cluster, EXPORT, check=False)
+    assert read_references(cluster) == []
+    assert result.returncode == 1 and result.stderr.count("mesa statement") == 1, result.stderr
+    assert f"wallet {BOB} has named guardian {CAROL} again" in result.stderr
+    assert run_command(cluster, EXPORT).stderr == ""
+    run_command(cluster, "wallet set-guardians carol --key bob --commitment finalized")
+    assert run_command(cluster, EXPORT).stderr == ""
+    assert "rejoin_window" not in json.loads((cluster.directory.parent / "postings.cursor").read_text())
+
+
+def test_export_fails_once_for_a_removal_below_a_cursor_of_0_4_0(cluster: Cluster) -> None:
+    pay_as_customer(cluster, "bob", "CLOSING")
+    run_command(cluster, "wallet set-guardians carol --key alice")
+    run_command(cluster, EXPORT)
+    downgrade_cursor_file(cluster)
+    pay_as_customer(cluster, "alice", "RECORDED")
+    result = run_command(cluster, EXPORT, check=False)
+    assert result.returncode == 1 and result.stderr.count("has removed guardian") == 1, result.stderr
+    assert f"wallet {BOB} has removed guardian {CAROL}" in result.stderr
     assert run_command(cluster, EXPORT).stderr == ""
 
 

@@ -4,7 +4,7 @@ mod cursor_file;
 mod customers;
 mod uncommitted_rows;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Write;
 use std::os::fd::AsFd;
@@ -111,7 +111,7 @@ async fn export_postings(arguments: PostingsArguments, format: OutputFormat) -> 
     };
     let (mut cursor_file, customers) =
         arguments.cursor_file.as_deref().map(open_cursor_file).transpose()?.unzip();
-    let (mut customers, mut former_customers) = (customers.unwrap_or_default(), BTreeSet::new());
+    let (mut customers, mut former_customers) = (customers.unwrap_or_default(), BTreeMap::new());
     let stored_cursor = cursor_file.as_ref().and_then(CursorFile::get_stored_cursor);
     let mut cursor = stored_cursor
         .unwrap_or(Cursor { chain_id: arguments.after_chain, ..Cursor::from_height(arguments.after_height) });
@@ -177,12 +177,7 @@ async fn export_postings(arguments: PostingsArguments, format: OutputFormat) -> 
         }
         if filter.guardian.is_some() {
             let complete_after_height = feed.get_complete_after_height();
-            let has_gap = customers.add_batch(
-                &batch.postings,
-                feed.get_new_customers(),
-                cursor.height,
-                complete_after_height,
-            );
+            let has_gap = customers.add_batch(&feed, &batch, cursor.height);
             if !std::mem::replace(&mut had_gap, has_gap) && has_gap {
                 print_diagnostic(format_args!(
                     "warning: {}",
@@ -198,8 +193,8 @@ async fn export_postings(arguments: PostingsArguments, format: OutputFormat) -> 
     }
     if let Some(guardian) = filter.guardian.filter(|_| !former_customers.is_empty()) {
         // The report precedes the commit, so that a crash can only repeat it.
-        for wallet in &former_customers {
-            eprintln!("error: {}", describe_removal(*wallet, guardian));
+        for (wallet, cause) in &former_customers {
+            eprintln!("error: {}", describe_removal(*wallet, guardian, *cause));
         }
         cursor_file.as_mut().map_or(Ok(()), |file| file.commit_rows(cursor, &customers))?;
         let height = cursor.height;

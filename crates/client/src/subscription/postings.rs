@@ -32,6 +32,7 @@ struct RangeOutput {
     last_height: u64,
     /// The highest of its pages.
     complete_after_height: Option<u64>,
+    has_mixed_pages: bool,
     new_customers: BTreeSet<WalletId>,
 }
 
@@ -56,6 +57,7 @@ pub struct PostingFeed {
     /// The latest block that was read from the server.
     tip: Context,
     complete_after_height: Option<u64>,
+    has_mixed_pages: bool,
     new_customers: BTreeSet<WalletId>,
     range_blocks: u64,
     ranges: VecDeque<RangeRead>,
@@ -80,6 +82,7 @@ impl Client {
             height,
             tip,
             complete_after_height: None,
+            has_mixed_pages: false,
             new_customers: BTreeSet::new(),
             range_blocks,
             ranges: VecDeque::new(),
@@ -109,7 +112,7 @@ async fn read_range(
     last_height: u64,
 ) -> Result<RangeOutput, ClientError> {
     let (mut postings, mut complete_after_height) = (Vec::<Posting>::new(), Some(0));
-    let mut new_customers = BTreeSet::new();
+    let (mut new_customers, mut has_mixed_pages) = (BTreeSet::new(), false);
     loop {
         let mesa_api::Response { context, value: page } = client.read(&request, options).await?;
         require!(
@@ -128,12 +131,19 @@ async fn read_range(
         );
         postings.extend(page.items);
         new_customers.extend(page.new_customers);
+        has_mixed_pages |= request.cursor.is_some() && page.complete_after_height != complete_after_height;
         complete_after_height =
             complete_after_height.zip(page.complete_after_height).map(|(first, second)| first.max(second));
         request.cursor = page.next_cursor;
         match &postings[..] {
             _ if request.cursor.is_none() => {
-                return Ok(RangeOutput { postings, last_height, complete_after_height, new_customers });
+                return Ok(RangeOutput {
+                    postings,
+                    last_height,
+                    complete_after_height,
+                    has_mixed_pages,
+                    new_customers,
+                });
             }
             [first, .., last] if postings.len() >= MAX_PAGE_POSTINGS && first.height < last.height => {
                 let height = last.height - 1;
@@ -142,6 +152,7 @@ async fn read_range(
                     postings,
                     last_height: height,
                     complete_after_height,
+                    has_mixed_pages,
                     new_customers,
                 });
             }
@@ -160,6 +171,12 @@ impl PostingFeed {
     /// that has removed the filter's guardian. It is `None` without a guardian, and for a node of release 0.4.0.
     pub fn get_complete_after_height(&self) -> Option<u64> {
         self.complete_after_height
+    }
+
+    /// Returns whether the pages of the last batch differ in their `completeAfterHeight`, as after a failover.
+    /// `get_complete_after_height` then returns the highest.
+    pub fn has_mixed_pages(&self) -> bool {
+        self.has_mixed_pages
     }
 
     /// Returns the `newCustomers` of the last batch: the wallets that have named the filter's guardian in its blocks. It
@@ -190,6 +207,7 @@ impl PostingFeed {
             Some(subscription) => {
                 let notification = subscription.receive_notification().await?;
                 self.complete_after_height = notification.complete_after_height;
+                self.has_mixed_pages = false;
                 self.new_customers = BTreeSet::from_iter(notification.new_customers);
                 match notification.update {
                     Update::Postings { postings } => {
@@ -225,9 +243,15 @@ impl PostingFeed {
             self.ranges.push_back(self.start_range(height, self.tip.height.min(height + self.range_blocks)));
         }
         let result = (&mut self.ranges[0].task).await;
-        let RangeOutput { postings, last_height: height, complete_after_height, new_customers } =
-            result.map_err(|error| ClientError::from_transport("a validator", error))??;
+        let RangeOutput {
+            postings,
+            last_height: height,
+            complete_after_height,
+            has_mixed_pages,
+            new_customers,
+        } = result.map_err(|error| ClientError::from_transport("a validator", error))??;
         (self.complete_after_height, self.new_customers) = (complete_after_height, new_customers);
+        self.has_mixed_pages = has_mixed_pages;
         let last_height = self.ranges.pop_front().map_or(height, |range| range.last_height);
         let block_count = height - self.height;
         let target_count = block_count * MAX_PAGE_POSTINGS as u64 / 2 / postings.len().max(1) as u64;

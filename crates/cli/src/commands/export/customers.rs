@@ -4,13 +4,13 @@
 //! its `completeAfterHeight`. A wallet that has an exported row, or has named the guardian in an exported block, is tracked
 //! until the export has read the blocks up to the state in which a check has seen its removal.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::BufRead;
 
 use futures_util::{StreamExt, TryStreamExt};
 use mesa_api::methods::{GetSlot, GetWallet};
-use mesa_api::{ErrorCode, Posting, ReadOptions};
-use mesa_client::{Client, ClientError};
+use mesa_api::{ErrorCode, ReadOptions};
+use mesa_client::{Client, ClientError, PostingBatch, PostingFeed};
 use mesa_types::WalletId;
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,25 @@ struct Departures {
     wallets: BTreeSet<WalletId>,
 }
 
+/// The blocks between the first read of a gap and its last check. A wallet that rejoins in them passes that check,
+/// although the node has omitted it.
+#[derive(Serialize, Deserialize)]
+struct RejoinWindow {
+    /// Each read of the gap has used a state at or above this height.
+    after_height: u64,
+    /// The highest state of the gap's checks.
+    last_height: u64,
+    /// The wallets that were tracked before the gap, or have named the guardian in it.
+    wallets: BTreeSet<WalletId>,
+}
+
+/// Why the output may lack a wallet's postings.
+#[derive(Clone, Copy)]
+pub enum OmissionCause {
+    Removal,
+    Rejoin,
+}
+
 /// It is part of the cursor file.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Customers {
@@ -43,6 +62,14 @@ pub struct Customers {
     gap: Option<Gap>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     departures: Option<Departures>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    rejoin_window: Option<RejoinWindow>,
+    /// The wallets of a `RejoinWindow` that have named the guardian in it. The next check reports them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    rejoined_wallets: BTreeSet<WalletId>,
+    /// Until the first check, the wallets that have only rows of release 0.4.0, which omitted every former customer.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    unchecked_wallets: BTreeSet<WalletId>,
 }
 
 impl Customers {
@@ -56,6 +83,7 @@ impl Customers {
         for line in rows.split(b'\n') {
             customers.wallets.extend(serde_json::from_slice(&line?).ok().map(|Row { wallet }| wallet));
         }
+        customers.unchecked_wallets = customers.wallets.clone();
         Ok(customers)
     }
 
@@ -63,24 +91,41 @@ impl Customers {
         self.wallets.len()
     }
 
-    /// Adds the `postings` and the `new_customers` of the blocks after `after_height`. Returns whether those blocks may
-    /// lack a former customer.
-    pub fn add_batch(
-        &mut self,
-        postings: &[Posting],
-        new_customers: &BTreeSet<WalletId>,
-        after_height: u64,
-        complete_after_height: Option<u64>,
-    ) -> bool {
+    /// Adds `batch`, which is the last one of `feed` and has the blocks after `after_height`. Returns whether those blocks
+    /// may lack a former customer.
+    pub fn add_batch(&mut self, feed: &PostingFeed, batch: &PostingBatch, after_height: u64) -> bool {
+        let (new_customers, complete_after_height) =
+            (feed.get_new_customers(), feed.get_complete_after_height());
+        self.rejoin_window.take_if(|window| self.gap.is_none() && window.last_height <= after_height);
         self.departures.take_if(|departures| self.gap.is_none() && departures.height <= after_height);
         let has_gap = complete_after_height.is_none_or(|height| height > after_height);
+        if has_gap && self.gap.is_none() {
+            let after_height = feed.get_tip_height().max(batch.cursor.height);
+            let window = RejoinWindow { after_height, last_height: 0, wallets: BTreeSet::new() };
+            let departed_wallets = self.departures.iter().flat_map(|departures| &departures.wallets);
+            self.rejoin_window
+                .get_or_insert(window)
+                .wallets
+                .extend(self.wallets.iter().chain(departed_wallets));
+        }
+        if let Some(window) = &mut self.rejoin_window {
+            if batch.cursor.height > window.after_height {
+                self.rejoined_wallets.extend(new_customers.intersection(&window.wallets));
+            }
+            window.wallets.extend(new_customers.iter().filter(|_| has_gap));
+        }
         if has_gap && self.gap.as_ref().is_none_or(|gap| gap.height != complete_after_height) {
             let height = complete_after_height.filter(|_| self.gap.is_none());
             self.gap = Some(Gap { height, selected_wallets: BTreeSet::new() });
         }
-        let wallets = postings.iter().map(|posting| posting.wallet);
+        let wallets = batch.postings.iter().map(|posting| posting.wallet);
+        for wallet in wallets.clone() {
+            self.unchecked_wallets.remove(&wallet);
+        }
         if let Some(gap) = &mut self.gap
             && gap.height.is_some_and(|height| Some(height) == complete_after_height)
+            // The rows may be from a node with a lower height.
+            && !(has_gap && feed.has_mixed_pages())
         {
             gap.selected_wallets.extend(wallets.clone());
             gap.selected_wallets.extend(new_customers.iter().filter(|_| !has_gap));
@@ -90,15 +135,15 @@ impl Customers {
     }
 
     /// Moves the wallets that lack `guardian` in a state after that of each earlier read to the departures. Removes and
-    /// returns those departures whose postings up to `cursor_height` may be missing.
+    /// returns those departures whose postings up to `cursor_height` may be missing, and the `rejoined_wallets`.
     pub async fn remove_former_customers(
         &mut self,
         client: &Client,
         guardian: WalletId,
         cursor_height: u64,
-    ) -> Result<BTreeSet<WalletId>, ClientError> {
+    ) -> Result<BTreeMap<WalletId, OmissionCause>, ClientError> {
         let slot = client.read(&GetSlot {}, ReadOptions::FINALIZED).await?.value;
-        let select_former = |&wallet: &WalletId| async move {
+        let read_wallet = |&wallet: &WalletId| async move {
             let (policy, height) =
                 match client.read(&GetWallet { wallet }, ReadOptions::FINALIZED.with_min_slot(slot)).await {
                     // A faulty node's row must not stop every later run.
@@ -106,24 +151,37 @@ impl Customers {
                     response => response.map(|response| (response.value.policy, response.context.height))?,
                 };
             let has_guardian = policy.is_some_and(|policy| policy.guardians.contains(&guardian));
-            Ok::<_, ClientError>((!has_guardian).then_some((wallet, height)))
+            Ok::<_, ClientError>((wallet, height, has_guardian))
         };
         let reads =
-            futures_util::stream::iter(&self.wallets).map(select_former).buffer_unordered(CONCURRENT_READS);
-        let former_wallets: Vec<_> = reads.try_filter_map(async |wallet| Ok(wallet)).try_collect().await?;
+            futures_util::stream::iter(&self.wallets).map(read_wallet).buffer_unordered(CONCURRENT_READS);
+        let states: Vec<_> = reads.try_collect().await?;
+        if let Some(window) = self.rejoin_window.as_mut().filter(|_| self.gap.is_some()) {
+            window.last_height =
+                states.iter().map(|(_, height, _)| *height).fold(window.last_height, u64::max);
+        }
         let mut departures = self.departures.take().unwrap_or_default();
-        for (wallet, height) in former_wallets {
+        for (wallet, height, _) in states.into_iter().filter(|(_, _, has_guardian)| !has_guardian) {
             self.wallets.remove(&wallet);
             departures.wallets.insert(wallet);
             departures.height = departures.height.max(height);
         }
-        let incomplete_wallets =
+        let mut incomplete_wallets =
             self.gap.as_ref().map(|gap| &departures.wallets - &gap.selected_wallets).unwrap_or_default();
+        incomplete_wallets.extend(&departures.wallets & &std::mem::take(&mut self.unchecked_wallets));
         departures.wallets.retain(|wallet| !incomplete_wallets.contains(wallet));
         // A gap that continues above the cursor keeps its `selected_wallets`.
         self.gap.take_if(|gap| gap.height.is_none_or(|height| height <= cursor_height));
         self.departures = (!departures.wallets.is_empty()).then_some(departures);
-        Ok(incomplete_wallets)
+        let rejoins = std::mem::take(&mut self.rejoined_wallets)
+            .into_iter()
+            .map(|wallet| (wallet, OmissionCause::Rejoin));
+        let removals = incomplete_wallets.into_iter().map(|wallet| (wallet, OmissionCause::Removal));
+        let omissions = BTreeMap::from_iter(rejoins.chain(removals));
+        if let Some(window) = &mut self.rejoin_window {
+            window.wallets.retain(|wallet| !omissions.contains_key(wallet));
+        }
+        Ok(omissions)
     }
 }
 
@@ -142,9 +200,17 @@ pub fn describe_gap(after_height: u64, complete_after_height: Option<u64>) -> St
 }
 
 /// Returns the line that reports a former customer.
-pub fn describe_removal(wallet: WalletId, guardian: WalletId) -> String {
+pub fn describe_removal(wallet: WalletId, guardian: WalletId, cause: OmissionCause) -> String {
+    let reason = match cause {
+        OmissionCause::Removal => format!(
+            "has removed guardian {guardian}, so the output may lack its postings, or those after its last row"
+        ),
+        OmissionCause::Rejoin => format!(
+            "has named guardian {guardian} again, so the output may lack its postings before an earlier removal"
+        ),
+    };
     format!(
-        "wallet {wallet} has removed guardian {guardian}, so the output may lack its postings, or those after its last row; read \
-         them with `mesa statement {wallet}`, for which a private node needs that wallet's or a participant's --access-key"
+        "wallet {wallet} {reason}; read them with `mesa statement {wallet}`, for which a private node needs \
+         that wallet's or a participant's --access-key"
     )
 }
