@@ -18,7 +18,7 @@ Rejected:
 - A new [barrier](replayed-nonce-hides-queue-restore.md) after each lapse. It needs all open rounds to end, and would limit a slow worker to one transaction per finality.
 
 **A holder that ends before its check.** It had stored a round after the pause, and its successor sent that round to resolve it, before its own check. This entry had called that unavoidable, because the round may have been sent. But the holder sends nothing before its check, so only the successor did.
-A new dispatcher now checks the nonces from the checkpoint on first, if an open transaction can still execute. Those proofs were due anyway, but the open payments' outcomes now wait for them. Test: `test_successor_checks_the_store_before_it_sends_an_open_transaction`.
+A new dispatcher now checks the nonces from the checkpoint on first, if an open transaction can still execute. Those proofs were due anyway, but the open payments' outcomes now wait for them. Test: `test_open_transaction_of_a_forgotten_payment_is_never_sent`.
 
 **Remaining limits.** Each needs a worker that continues against step 1, and one more fault: its clock stood still during the pause, or a faulty node replays the nonce for its check or its successor's.
 

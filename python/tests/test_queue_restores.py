@@ -495,13 +495,14 @@ async def test_paused_lease_holder_sends_nothing_after_a_restore(
 
 
 @needs_sqlite
-async def test_successor_checks_the_store_before_it_sends_an_open_transaction(
+async def test_open_transaction_of_a_forgotten_payment_is_never_sent(
     launcher: Launcher, client: Client, location: str
 ) -> None:
-    """The holder stores two settlements and ends without sending them, as before its check after a pause.
+    """The holder stores three settlements and ends without sending them, as before its check after a pause.
 
-    A worker on a copy supersedes only the first.
+    A worker on a copy pays INV-1, which supersedes only the first.
     """
+    amounts = {"A": 10, "INV-1": 1, "Z": 100}
     query = "SELECT count(*) FROM mesa_payments WHERE transaction_id IS NOT NULL"
     dropped_ids = set[int]()
 
@@ -522,14 +523,21 @@ async def test_successor_checks_the_store_before_it_sends_an_open_transaction(
         await worker.submit_payment("INV-0")
         execute_sql(location, f"VACUUM INTO '{location}.2'")
         proxy.alter_request, proxy.alter_message = drop_submission, report_overload
-        submission = asyncio.create_task(worker.submit_payments({"A": 1, "INV-1": 1}, is_settlement=True))
-        await wait_until(lambda: execute_sql(location, query) == ["3"])
+        submission = asyncio.create_task(worker.submit_payments(amounts, is_settlement=True))
+        await wait_until(lambda: execute_sql(location, query) == ["4"])
         submission.cancel()
         await asyncio.wait([submission])
     await launcher.pay_once("open", f"{location}.2")
     async with launcher.run_worker("open", location) as worker:
         assert STOP_MESSAGE in (await worker.submit_payment("INV-2")).code
     assert await read_paid_amount(client) == 2
+    for _ in range(2):
+        async with launcher.run_worker("resume=INV-1", location) as worker:
+            results = await worker.submit_payments(amounts, is_settlement=True)
+            assert (await worker.submit_payment("INV-2")).code == "applied"
+        assert results[0].code == results[2].code == "applied"
+        assert "passed to resume_store as paid" in results[1].code
+        assert await read_paid_amount(client) == 113
 
 
 @known_issue

@@ -4,6 +4,7 @@
 //! each executed one. A payment is sent, and the checkpoint is raised, past an unproven nonce only if that nonce follows the
 //! lease's barrier and the lease has not lapsed since the last check. The barrier is the lease's first executed transaction.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
@@ -21,11 +22,34 @@ use crate::round::{
     Group, Resolutions, decode_transaction, decode_transactions, increase_noop_count, resolve_bindings,
     sign_groups, submit_bindings,
 };
-use crate::store::Ending;
+use crate::store::{Ending, Store};
 use crate::{QueueError, Worker};
 
 const CONCURRENT_PROOFS: usize = 256;
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Cancels each open transaction that has one of `paid_ids` and can still execute, because the next dispatcher would send
+/// it. That dispatcher records its end, and signs its other payments again.
+pub(crate) async fn cancel_paid_transactions(
+    wallet: &Wallet,
+    store: &Store,
+    paid_ids: &BTreeSet<&str>,
+) -> Result<(), QueueError> {
+    let mut bindings = store.read_open_bindings().await?;
+    bindings.retain(|binding| binding.payment_ids.iter().any(|id| paid_ids.contains(id.as_str())));
+    if bindings.is_empty() {
+        return Ok(());
+    }
+    let slot = wallet.refresh_nonce(ReadOptions::CONFIRMED).await?.context.slot;
+    let chain_nonce = wallet.read_wallet_nonce().await?;
+    let mut transactions = decode_transactions(wallet, &bindings)?;
+    // The others need no proof, and their history may be pruned.
+    transactions.retain(|item| item.envelope.nonce >= chain_nonce && item.envelope.expiry_slot > slot);
+    if !transactions.is_empty() {
+        wallet.cancel_transactions(&transactions, Commitment::Finalized).await?;
+    }
+    Ok(())
+}
 
 async fn check_ids(worker: &Worker, executed_ids: &[TransactionId]) -> Result<(), QueueError> {
     let Some(transaction_id) = worker.store.find_missing_id(executed_ids).await? else { return Ok(()) };

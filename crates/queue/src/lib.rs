@@ -166,7 +166,8 @@ impl PaymentQueue {
     }
 
     /// Lets a queue continue after [`QueueError::StoreIncomplete`]. It never sends any of `paid_ids`. Call it once, and
-    /// never when a worker starts: each forgotten id that `paid_ids` lacks is paid again.
+    /// never when a worker starts: each forgotten id that `paid_ids` lacks is paid again. It cancels their open
+    /// transactions, which can take `transaction_lifetime`. Repeat it if it fails.
     pub async fn resume_store(
         wallet: &Wallet,
         store: &str,
@@ -176,7 +177,13 @@ impl PaymentQueue {
         paid_ids.iter().try_for_each(|payment_id| terms::check_payment_id(payment_id))?;
         let store = open_on_chain(wallet, store, QueueOptions::default().lease_timeout).await?;
         let chain_id = wallet.get_client().get_genesis().chain_id;
-        let result = store.resume_queue(chain_id, wallet.read_wallet_nonce().await?, &paid_ids).await;
+        let resumption = async {
+            // The next dispatcher must check the nonces that are consumed during the cancellation.
+            let chain_nonce = wallet.read_wallet_nonce().await?;
+            Box::pin(checkpoint::cancel_paid_transactions(wallet, &store, &paid_ids)).await?;
+            store.resume_queue(chain_id, chain_nonce, &paid_ids).await
+        };
+        let result = resumption.await;
         store.close().await;
         result
     }

@@ -41,6 +41,23 @@ async def read_wallet_nonce(wallet: Wallet) -> int:
     return proven.value
 
 
+async def cancel_paid_transactions(wallet: Wallet, store: Store, paid_ids: set[str]) -> None:
+    """Cancels each open transaction that has one of `paid_ids` and can still execute.
+
+    The next dispatcher would send it. That dispatcher records its end, and signs its other payments again.
+    """
+    bindings = [item for item in await store.read_open_bindings() if paid_ids.intersection(item.payment_ids)]
+    if not bindings:
+        return
+    proven = await wallet.client.get_verified_nonce(wallet.id, wallet._fee_account, commitment="confirmed")
+    transactions = [decode_transaction(wallet.client, item) for item in bindings]
+    # The others need no proof, and their history may be pruned.
+    if executable := [
+        item for item in transactions if item.nonce >= proven.value and item.expiry_slot > proven.context.slot
+    ]:
+        await wallet.cancel_transactions(executable)
+
+
 async def _check_ids(store: Store, executed_ids: list[str]) -> None:
     if missing_id := await store.find_missing_id(executed_ids):
         await store.stop_queue(missing_id)

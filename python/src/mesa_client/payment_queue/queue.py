@@ -9,7 +9,7 @@ from typing import Self
 from ..errors import MesaError
 from ..instructions import Instruction
 from ..wallet import Wallet
-from .checkpoint import read_wallet_nonce
+from .checkpoint import cancel_paid_transactions, read_wallet_nonce
 from .database import create_database
 from .dispatcher import BATCH_RULES_VERSION, Dispatcher
 from .errors import OutcomePendingError, StoreError
@@ -58,6 +58,7 @@ class PaymentQueue:
         """Lets a queue continue after `StoreIncompleteError`. It never sends any of `paid_ids`.
 
         Call it once, and never when a worker starts: each forgotten id that `paid_ids` lacks is paid again.
+        It cancels their open transactions, which can take `transaction_lifetime`. Repeat it if it raises.
         """
         if isinstance(paid_ids, str):
             raise TypeError("paid_ids is a str, expected a list of ids")
@@ -67,7 +68,10 @@ class PaymentQueue:
         database = create_database(os.fspath(store), _DEFAULT_LEASE_SECONDS)
         try:
             await _open_on_chain(wallet, opened := Store(database, wallet.client.genesis.chain_id))
-            await opened.resume_queue(await read_wallet_nonce(wallet), sorted_ids)
+            # The next dispatcher must check the nonces that are consumed during the cancellation.
+            chain_nonce = await read_wallet_nonce(wallet)
+            await cancel_paid_transactions(wallet, opened, set(sorted_ids))
+            await opened.resume_queue(chain_nonce, sorted_ids)
         finally:
             await database.close()
 
