@@ -18,6 +18,7 @@ import type {
 } from "./models.js";
 
 const MAX_ACCESS_KEYS = 256;
+const MAX_SIGNERS_PER_KEY = 16;
 const MAX_TIMEOUT_MS = 2 ** 30;
 
 export interface ClientOptions {
@@ -114,34 +115,38 @@ export class Client {
 
   /**
    * Lets the client read what `key`, which controls `wallet`, may see. `Wallet.open` adds its own key.
-   * It replaces an earlier signer of the same public key, unless that is a `SigningKey`.
+   * It replaces the earlier signers of the same public key, unless that has a `SigningKey`.
    */
   addAccessKey(key: Signer, wallet: number): void {
-    this.#storeAccessKey({ key, wallet });
+    this.#storeAccessKey(key, wallet);
   }
 
   /** @internal Adds `key` only once it has signed a valid token, so that its failure affects no other call. */
   async addVerifiedKey(key: Signer, wallet: number): Promise<void> {
-    let unusedToken;
-    if (!(key instanceof SigningKey) && !this.#accessKeys.some((added) => added.key === key)) {
+    if (key instanceof SigningKey) {
+      this.#storeAccessKey(key, wallet);
+    } else if (!this.#accessKeys.some(({ signers }) => signers.includes(key))) {
       const { aud, exp } = await this.gateways.retryAttempt(this.options.retryTimeoutMs, (connection) =>
         connection.fetchChallenge(),
       );
-      unusedToken = await this.#waitForToken(signToken(key, wallet, aud, exp));
+      const unusedToken = await this.#waitForToken(signToken(key, wallet, aud, exp));
       if (!verifyToken(key.publicKey, unusedToken))
         throw new InputError(`signMessage returned no valid signature of key ${key.publicKey}`);
+      this.#storeAccessKey(key, wallet, unusedToken);
     }
-    this.#storeAccessKey({ key, wallet, unusedToken });
   }
 
-  #storeAccessKey(accessKey: AccessKey): void {
-    const added = this.#accessKeys.find(({ key }) => key.publicKey === accessKey.key.publicKey);
+  /** With `unusedToken`, `key` is a fallback for the current signer of its public key. Without, it replaces all. */
+  #storeAccessKey(key: Signer, wallet: number, unusedToken?: string): void {
+    const added = this.#accessKeys.find(({ signers }) => signers[0]?.publicKey === key.publicKey);
     if (added) {
-      if (!(added.key instanceof SigningKey)) added.key = accessKey.key;
+      if (added.signers[0] instanceof SigningKey) return;
+      const earlier = unusedToken === undefined ? [] : added.signers;
+      added.signers = [...earlier.slice(0, 1), key, ...earlier.slice(1, MAX_SIGNERS_PER_KEY - 1)];
     } else if (this.#accessKeys.length === MAX_ACCESS_KEYS) {
       throw new InputError(`the client already has ${MAX_ACCESS_KEYS} access keys, which is the maximum`);
     } else {
-      this.#accessKeys.push(accessKey);
+      this.#accessKeys.push({ signers: [key], wallet, unusedToken });
     }
   }
 

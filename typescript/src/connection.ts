@@ -13,7 +13,8 @@ const Socket =
     : ((await import("ws")).default as unknown as typeof WebSocket);
 
 export interface AccessKey {
-  key: Signer;
+  /** The signers of one public key, in the order in which they are asked. It is never empty. */
+  signers: Signer[];
   readonly wallet: number;
   /** The next presentation takes this token, and does not call the signer. */
   unusedToken?: string | undefined;
@@ -30,6 +31,25 @@ export interface ConnectionOptions {
 interface Challenge {
   aud: string;
   exp: number;
+}
+
+/** Returns the token of the first signer that succeeds, or fails with the last one's error. */
+async function signWithAnySigner(accessKey: AccessKey, { aud, exp }: Challenge): Promise<string> {
+  let lastError: unknown;
+  for (const signer of accessKey.signers) {
+    const listOthers = () => accessKey.signers.filter((other) => other !== signer);
+    if (!accessKey.signers.includes(signer)) continue;
+    // If it never answers, the next connection asks the others first.
+    accessKey.signers = [...listOthers(), signer];
+    try {
+      const token = await signToken(signer, accessKey.wallet, aud, exp);
+      if (accessKey.signers.includes(signer)) accessKey.signers = [signer, ...listOthers()];
+      return token;
+    } catch (error) {
+      lastError = error;
+    }
+  }
+  throw lastError;
 }
 
 interface Message {
@@ -182,9 +202,9 @@ export class Connection {
     const { aud, exp } = await this.fetchChallenge();
     const signing = Promise.all(
       accessKeys.map(async (accessKey) => {
-        const { key, wallet, unusedToken } = accessKey;
+        const { unusedToken } = accessKey;
         accessKey.unusedToken = undefined;
-        return unusedToken ?? signToken(key, wallet, aud, exp);
+        return unusedToken ?? signWithAnySigner(accessKey, { aud, exp });
       }),
     );
     let isSettled: true | undefined;

@@ -146,6 +146,33 @@ test("a read fails instead of omitting a key that cannot sign, until its signer 
   assert.equal((await getAccount(bob, USD)).balance, INITIAL_BALANCE);
 });
 
+test("another signer of a key signs its token if one fails or does not answer", async (context) => {
+  const cluster = await startCluster(context);
+  const key = await cluster.readKey("bob");
+  for (const failSigning of [throwLockedError, () => UNSETTLED_SIGNATURE]) {
+    for (const lockedIndex of [0, 1]) {
+      const client = await cluster.connect(cluster.urls, {
+        requestTimeoutMs: 2000,
+        outcomeTimeoutMs: 8000,
+        retryTimeoutMs: 20_000,
+      });
+      let isLocked = false;
+      for (const index of [0, 1]) {
+        await Wallet.open(
+          client,
+          buildSigner(key, (message) =>
+            isLocked && index === lockedIndex ? failSigning() : key.signMessage(message),
+          ),
+        );
+      }
+      isLocked = true;
+      // A new key makes the client present all tokens again.
+      client.addAccessKey(await cluster.readKey("alice"), 1);
+      assert.equal((await client.getWallet(2)).accounts[0]?.balance, INITIAL_BALANCE);
+    }
+  }
+});
+
 test("an unanswered token request is repeated, and ends when the client closes", async (context) => {
   const cluster = await startCluster(context);
   const key = await cluster.readKey("bob");
