@@ -16,9 +16,7 @@ A model tester found that the manual promised `applied` after any repetition of 
 
 After a payout had paid a row equal to a refused transfer, `resolve ID --cancel` said `superseded`, which permits paying again. Only a command compared its instruction with the unproven journals. The same happened if the row had a later nonce.
 
-`resolve ID` now compares an unproven transaction with the wallet's payout journals, whether running, interrupted or ended. An equal row with its nonce appends `repeated`, so the result is `applied`. With a later nonce, the command fails and names the payout, unless the transaction itself has applied.
+An equal row with the nonce of an unproven transaction now appends `repeated`, so the result is `applied`. The other cases have [their own entry](resolve-ignores-payout-rows.md).
 
 - **Rejected.** Removing the unproven journal at the end of the payout, in `remove_repeated`. A payout that is killed, or whose rerun fails its checks, never gets there.
-- **Cost.** `resolve ID` of an unproven transaction reads every payout journal of the wallet on that chain.
-- **Scope.** The row must be in the same state directory and on the same chain. If a proven transaction of this state directory has taken the nonce, the unproven journal is gone, and `resolve` fails without a status, as before.
 - **Tests.** `refused_transfer_resolves_as_the_equal_row_of_a_payout_with_its_nonce`, `refused_transfer_resolves_as_the_equal_row_of_an_interrupted_payout` and `refused_transfer_names_the_payout_whose_equal_row_has_a_later_nonce`.

@@ -5,7 +5,7 @@ mod stored_reports;
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use mesa_api::{Commitment, ReadOptions, Receipt, Response};
 use mesa_client::{Outcome, Resolution, SignedTransaction};
 use mesa_types::{ChainId, Slot, TransactionId};
@@ -236,10 +236,10 @@ pub fn run_command(
         let (Sender { wallet, state, commitment, .. }, mut reports) = (&sender, Vec::<Report>::new());
         let action = if cancel { Action::Cancel } else { Action::Resend };
         let (mut locks, mut resolved_journals) = (Vec::new(), Vec::<Journal>::new());
-        let mut errors = Vec::new();
+        let (mut errors, mut repeated_journals) = (Vec::new(), Vec::new());
         for directory in state.predecessors.iter().chain([state]) {
             if let Some(id) = id {
-                directory.check_payout_rows(sender.get_client(), wallet.get_id(), id).await?;
+                state.mark_repeated_by_payout(directory, wallet.get_id(), id)?;
                 directory.reopen_unproven(wallet.get_id(), id)?;
             }
             let (lock, mut journals) = directory.open_interrupted(wallet.get_id())?;
@@ -247,7 +247,7 @@ pub fn run_command(
             directory.check_idle(wallet.get_id(), &journals, id)?;
             // An interrupted payout has not removed the journals of the transfers that its rows repeat.
             for payout in journals.iter().map(Journal::get_state) {
-                if payout.payout_id.is_some() && directory.chain_id == state.chain_id {
+                if id.is_none() && payout.payout_id.is_some() && directory.chain_id == state.chain_id {
                     directory.remove_repeated(sender.get_client(), wallet.get_id(), payout, None).await;
                 }
             }
@@ -282,8 +282,13 @@ pub fn run_command(
                     }
                 } else if directory.chain_id == state.chain_id {
                     let resolve_journal = async {
-                        let action =
-                            if cancel { action } else { select_action(&sender, journal.get_state()).await? };
+                        // If the transfer took its nonce, a payout would sign its equal row again.
+                        let action = match cancel
+                            || state.find_repeating_payout(sender.get_client(), &journal).await?.is_some()
+                        {
+                            true => Action::Cancel,
+                            false => select_action(&sender, journal.get_state()).await?,
+                        };
                         journal.resolve_transactions(wallet, action, *commitment).await
                     };
                     let results = resolve_journal.await.with_context(|| {
@@ -297,10 +302,28 @@ pub fn run_command(
                     })?);
                 }
                 if let [report] = &mut reports[first_index..] {
-                    report.merge_repetition(&sender, &journal, directory).await.with_context(|| {
-                        format!("a repetition of {path} may have applied, so do not pay again")
-                    })?;
+                    let describe_risk =
+                        || format!("a repetition of {path} may have applied, so do not pay again");
+                    report
+                        .merge_repetition(&sender, &journal, directory)
+                        .await
+                        .with_context(describe_risk)?;
                     report.id = id.unwrap_or(report.id);
+                    if report.status != "applied"
+                        && let Some(payout_id) = state
+                            .find_repeating_payout(sender.get_client(), &journal)
+                            .await
+                            .with_context(describe_risk)?
+                    {
+                        errors.push(anyhow!(
+                            "transaction {} had no effect; do not pay again, and go by the result of payout {payout_id}, \
+                             which has an equal row",
+                            report.id
+                        ));
+                        reports.truncate(first_index);
+                        repeated_journals.push(journal);
+                        continue;
+                    }
                 }
                 // A second report would permit a second payment.
                 if resolved_journals
@@ -326,6 +349,8 @@ pub fn run_command(
                 }
             }
         }
+        // Only `mesa resolve ID` reopens these, so they do not fail each later `mesa resolve`.
+        repeated_journals.into_iter().for_each(|journal| journal.mark_unproven(state));
         if resolved_journals.is_empty() && reports.is_empty() && !errors.is_empty() {
             return report_errors(errors);
         }

@@ -12,6 +12,7 @@ mod history;
 mod log_damage;
 mod long_predecessor;
 mod payment_queue;
+mod payout_rows;
 mod released_network;
 mod replacement;
 mod second_process;

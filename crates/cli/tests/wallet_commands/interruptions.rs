@@ -626,6 +626,51 @@ fn refused_transfer_resolves_as_the_equal_row_of_an_interrupted_payout() {
 }
 
 #[test]
+fn reopened_transfer_names_the_payout_with_its_equal_row() {
+    let shell = Shell::start(1);
+    let resolve = refuse_transfer(&shell);
+    shell.write_file("rows.csv", "wallet,amount,asset,reference\n2,5,USD,INV-1\n");
+    shell.run_text("transfer --key dave.json --to carol --amount 1 --state-dir other");
+    shell.run_text("payout rows.csv --key dave.json --id wages");
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    let report_pruned_history: Alteration = |response| {
+        response.as_object_mut().unwrap().remove("result");
+        response["error"] = json!(mesa_api::RpcError::new(mesa_api::ErrorCode::HistoryUnavailable, "pruned"));
+    };
+    let response_alteration = Some(("getTransactionByNonce", report_pruned_history));
+    proxy.set_faults(Faults { response_alteration, ..Faults::default() });
+    let transfer =
+        format!("transfer --key dave.json --to bob --amount 5 --reference INV-1 --rpc {}", proxy.address);
+    for command in [&*resolve, "resolve --key dave.json"] {
+        shell.assert_failure(&transfer, "could pay twice");
+        shell.assert_failure(command, "do not pay again, and go by the result of payout wages");
+        assert_eq!(shell.run_json("resolve --key dave.json"), json!([]));
+    }
+}
+
+#[test]
+fn refused_transfer_is_cancelled_and_names_the_payout_whose_equal_row_is_in_flight() {
+    let shell = Shell::start(1);
+    let resolve = refuse_transfer(&shell);
+    shell.write_file("rows.csv", "wallet,amount,asset,reference\n2,5,USD,INV-1\n");
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    proxy.set_faults(Faults { dropped_method: Some("submitAndWait"), ..Faults::default() });
+    let payout = "payout rows.csv --key dave.json --id wages";
+    let mut child = shell.build_command(&format!("{payout} --rpc {}", proxy.address)).spawn().unwrap();
+    while proxy.list_parameters("submitAndWait").is_empty() {
+        assert_eq!(child.try_wait().unwrap(), None);
+    }
+    child.kill().unwrap();
+    child.wait().unwrap();
+    for command in [resolve.trim_end_matches(" --cancel"), &resolve] {
+        shell.assert_failure(command, "do not pay again, and go by the result of payout wages");
+    }
+    assert_eq!(shell.read_balance("bob", "USD"), "1000000.00");
+    shell.run_text(payout);
+    assert_eq!(shell.read_balance("bob", "USD"), "1000005.00");
+}
+
+#[test]
 fn each_party_with_one_state_directory_gets_the_report_of_an_applied_settlement_once() {
     let shell = Shell::start(1);
     for [first, second] in [["bob", "alice"], ["alice", "bob"]] {

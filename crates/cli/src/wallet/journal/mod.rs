@@ -7,6 +7,7 @@ mod directory;
 mod earlier_chains;
 mod migration;
 mod nonce_log;
+mod payout_rows;
 mod records;
 mod resolution;
 mod unproven;

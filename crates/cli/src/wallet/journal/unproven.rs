@@ -3,14 +3,14 @@
 
 use std::path::Path;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, ensure};
 use mesa_api::{ErrorCode, ReadOptions};
 use mesa_client::{Client, SignedTransaction};
-use mesa_types::{Code, Envelope, Slot, Transaction, TransactionBody, TransactionId, WalletId};
+use mesa_types::{Code, Envelope, Transaction, TransactionBody, TransactionId, WalletId};
 
 use super::directory::{allow_missing, lock_if_idle};
 use super::resolution::clear_generated_fields;
-use super::{ENDED_EXTENSION, Journal, PENDING_EXTENSION, Record, StateDirectory, UNPROVEN_EXTENSION};
+use super::{Journal, PENDING_EXTENSION, Record, StateDirectory, UNPROVEN_EXTENSION};
 
 impl Journal {
     /// Records that the user has been told an outcome without a proof. A failure costs only a `mesa resolve`.
@@ -24,18 +24,6 @@ fn reopen_journal(path: &Path) -> anyhow::Result<()> {
     allow_missing(mesa_files::rename_durably(path, &path.with_extension(PENDING_EXTENSION)))
         .with_context(|| format!("cannot rename {}", path.display()))?;
     Ok(())
-}
-
-/// Proves how `transaction` ended, and returns its slot if it applied.
-async fn find_applied_slot(client: &Client, transaction: &SignedTransaction) -> anyhow::Result<Option<Slot>> {
-    let (id, Envelope { wallet, nonce, .. }) = (transaction.id, transaction.envelope);
-    let proven = client.get_verified_nonce_receipt(wallet, nonce, ReadOptions::CONFIRMED).await;
-    if proven.as_ref().is_err_and(|error| error.get_code() == Some(ErrorCode::Forbidden)) {
-        let result = client.confirm_unexecuted(transaction).await.map(|()| None);
-        return result.with_context(|| format!("no validator confirms how transaction {id} ended"));
-    }
-    let proven = proven.with_context(|| format!("no validator proves how transaction {id} ended"))?;
-    Ok((proven.value.id == id && proven.value.code == Code::Applied).then_some(proven.context.slot))
 }
 
 impl StateDirectory {
@@ -78,52 +66,9 @@ impl StateDirectory {
         Ok(())
     }
 
-    fn mark_repeated(&self, path: &Path) -> anyhow::Result<()> {
+    pub(super) fn mark_repeated(&self, path: &Path) -> anyhow::Result<()> {
         let Some(file) = lock_if_idle(path)? else { return Ok(()) };
         Journal::load(path.to_owned(), file, self.chain_id)?.append_record(Record::Repeated)
-    }
-
-    /// Keeps the resolution of the unproven transaction `id` of `wallet` from permitting a payment that a payout has
-    /// made since. An equal row with its nonce becomes its repetition, and one with a later nonce is an error.
-    pub async fn check_payout_rows(
-        &self,
-        client: &Client,
-        wallet: WalletId,
-        id: TransactionId,
-    ) -> anyhow::Result<()> {
-        let Some((path, earlier)) =
-            self.list_transactions(&format!("{wallet}.{id}."), UNPROVEN_EXTENSION)?.pop()
-        else {
-            return Ok(());
-        };
-        let list_journals = |extension| self.list_files(&format!("{wallet}."), extension);
-        for journal_path in [list_journals(PENDING_EXTENSION)?, list_journals(ENDED_EXTENSION)?].concat() {
-            let payout = self.read_journal(&journal_path)?;
-            let Some(payout_id) = &payout.payout_id else { continue };
-            let Some(row) = payout.find_repetition(&earlier)? else { continue };
-            let envelope = row.transaction.envelope;
-            if envelope.get_sequence() != earlier.envelope.get_sequence() {
-                continue;
-            } else if envelope.nonce == earlier.envelope.nonce {
-                self.mark_repeated(&path)?;
-                continue;
-            }
-            let advice = format!(
-                "do not pay again, and go by the result of payout {payout_id}, which has sent an equal row"
-            );
-            let client = match self.chain_id == client.get_genesis().chain_id {
-                true => client.clone(),
-                false => client.connect_ancestor(self.chain_id).await.with_context(|| advice.clone())?,
-            };
-            match find_applied_slot(&client, &earlier).await {
-                Ok(Some(_)) => {}
-                Ok(None) => bail!("transaction {id} had no effect; {advice}"),
-                // The nonce may be unconsumed, and the transaction must then remain cancellable.
-                Err(_) if row.ending.is_none() => {}
-                Err(error) => return Err(error.context(advice)),
-            }
-        }
-        Ok(())
     }
 
     /// Fails unless a proof shows that `transaction` failed or that another transaction consumed its nonce.
@@ -132,11 +77,19 @@ impl StateDirectory {
         client: &Client,
         transaction: &SignedTransaction,
     ) -> anyhow::Result<()> {
-        let Some(slot) = find_applied_slot(client, transaction).await? else { return Ok(()) };
-        bail!(
-            "transaction {} applied in slot {slot}, although a validator reported that it had no effect",
-            transaction.id
-        )
+        let (id, Envelope { wallet, nonce, .. }) = (transaction.id, transaction.envelope);
+        let proven = client.get_verified_nonce_receipt(wallet, nonce, ReadOptions::CONFIRMED).await;
+        if proven.as_ref().is_err_and(|error| error.get_code() == Some(ErrorCode::Forbidden)) {
+            let result = client.confirm_unexecuted(transaction).await;
+            return result.with_context(|| format!("no validator confirms how transaction {id} ended"));
+        }
+        let proven = proven.with_context(|| format!("no validator proves how transaction {id} ended"))?;
+        ensure!(
+            proven.value.id != id || proven.value.code != Code::Applied,
+            "transaction {id} applied in slot {}, although a validator reported that it had no effect",
+            proven.context.slot
+        );
+        Ok(())
     }
 
     /// Removes the unproven journals with the nonce of `envelope`, whose proven receipt the user has been told.
