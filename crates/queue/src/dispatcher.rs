@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use mesa_client::api::{ErrorCode, ReadOptions};
+use mesa_client::api::ErrorCode;
 use mesa_types::Instruction;
 use mesa_types::batch::BATCH_RULES_VERSION;
 use parking_lot::Mutex;
@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::checkpoint::StoreCheck;
 use crate::progress::Progress;
-use crate::round::{Resolutions, group_payments, increase_noop_count, sign_groups, submit_bindings};
+use crate::round::{Resolutions, group_payments, sign_groups, submit_bindings};
 use crate::store::Ending;
 use crate::{POLL_INTERVAL, QueueError, RETRY_DELAY, Worker, generate_lease_token};
 
@@ -26,8 +26,8 @@ const MAX_OPEN_TRANSACTIONS: usize = 4_096;
 /// A round is open until it is finalized. With fewer than that time divided by [`ROUND_INTERVAL`], payments wait for one.
 const MAX_OPEN_ROUNDS: usize = 256;
 const MAX_OPEN_PAYMENTS: usize = 65_536;
-/// A round with more `noop`s starts only while no other is open, because concurrent rounds raise their count together.
-const MAX_CONCURRENT_NOOPS: usize = 63;
+/// A round's payments follow fewer than 2 to this power `noop`s.
+const MAX_NOOP_EXPONENT: u32 = 6;
 /// The interval of a dispatcher that has had no payment for 64 times as long, and of a worker without the lease.
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -119,25 +119,17 @@ async fn dispatch_payments(worker: &Worker, progress: &Mutex<Progress>) -> Resul
 #[derive(Default)]
 struct Contention {
     has_unbound_payment: bool,
-    /// It grows with each round that has repeated a payment since one last executed.
-    next_noop_count: usize,
+    /// The rounds that have repeated a payment since one last executed.
+    retry_count: u32,
 }
 
 impl Contention {
-    fn needs_exclusive_round(&self) -> bool {
-        self.has_unbound_payment && self.next_noop_count > MAX_CONCURRENT_NOOPS
-    }
-
-    fn take_noop_count(&mut self, has_open_round: bool) -> usize {
-        if has_open_round && self.needs_exclusive_round() || !std::mem::take(&mut self.has_unbound_payment) {
+    fn take_noop_count(&mut self) -> usize {
+        if !std::mem::take(&mut self.has_unbound_payment) {
             return 0;
         }
-        let noop_count = self.next_noop_count;
-        self.next_noop_count = match noop_count {
-            ..MAX_CONCURRENT_NOOPS => 2 * noop_count + 1,
-            _ => increase_noop_count(noop_count),
-        };
-        noop_count
+        self.retry_count += 1;
+        (1 << (self.retry_count - 1).min(MAX_NOOP_EXPONENT)) - 1
     }
 }
 
@@ -168,11 +160,6 @@ impl Dispatcher<'_> {
                 timeout(interval, worker.new_payments.notified()).await.ok();
                 continue;
             }
-            let has_open_round = capacity.available_permits() < MAX_OPEN_TRANSACTIONS;
-            if has_open_round && self.contention.lock().needs_exclusive_round() {
-                drop(capacity.acquire_many(MAX_OPEN_TRANSACTIONS as u32).await);
-                continue;
-            }
             round_time = Instant::now();
             self.progress.lock().start_step();
             let payment_count = payments.len();
@@ -182,12 +169,7 @@ impl Dispatcher<'_> {
                 self.progress.lock().finish_step();
                 continue;
             }
-            let noop_count = self.contention.lock().take_noop_count(has_open_round);
-            if noop_count > MAX_CONCURRENT_NOOPS {
-                // The `noop`s must outnumber the nonces that others consume between this read and their arrival.
-                self.check.wallet.refresh_nonce(ReadOptions::CONFIRMED).await?;
-            }
-            let mut groups = vec![(Instruction::Noop, Vec::new()); noop_count];
+            let mut groups = vec![(Instruction::Noop, Vec::new()); self.contention.lock().take_noop_count()];
             groups.extend(payment_groups);
             let weight = (groups.len().max(MAX_OPEN_TRANSACTIONS / MAX_OPEN_ROUNDS))
                 .max(payment_count * MAX_OPEN_TRANSACTIONS / MAX_OPEN_PAYMENTS);
@@ -221,7 +203,7 @@ impl Dispatcher<'_> {
             for (_, ending) in resolutions.iter().filter(|(binding, _)| !binding.payment_ids.is_empty()) {
                 let mut contention = self.contention.lock();
                 match ending {
-                    Ending::Executed(_) => contention.next_noop_count = 0,
+                    Ending::Executed(_) => contention.retry_count = 0,
                     Ending::Excluded { .. } => contention.has_unbound_payment = true,
                 }
             }

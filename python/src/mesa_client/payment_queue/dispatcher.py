@@ -12,7 +12,7 @@ from .checkpoint import StoreCheck
 from .errors import StoreError
 from .intake import Intake, wait_for_event
 from .progress import Progress
-from .round import Group, group_payments, increase_noop_count, sign_groups, submit_bindings
+from .round import Group, group_payments, sign_groups, submit_bindings
 from .store import POLL_SECONDS, RETRY_DELAY_SECONDS, Binding, Execution, Store
 
 BATCH_RULES_VERSION = 5
@@ -23,8 +23,8 @@ _MAX_OPEN_ROUNDS = 128
 """Times `_ROUND_SECONDS`, it must exceed the time to finality, or payments wait for a round to end."""
 _MAX_OPEN_PAYMENTS = 16_384
 _MAX_OPEN_TRANSACTIONS = 2048
-_MAX_CONCURRENT_NOOPS = 63
-"""A round with more starts only while no other is open, as concurrent rounds raise their count together."""
+_MAX_NOOP_EXPONENT = 6
+"""A round's payments follow fewer than 2 to this power `noop`s."""
 _ROUND_SECONDS = 0.008
 """The shortest time between two rounds."""
 _IDLE_POLL_SECONDS = 0.02
@@ -50,8 +50,8 @@ class Dispatcher:
         self.is_closed = False
         """A task group discards a cancellation that coincides with an error, so closing also sets this."""
         self._progress, self._has_unbound_payment = Progress(lease_timeout), False
-        self._next_noop_count = 0
-        """It grows with each round that has repeated a payment since one last executed."""
+        self._retry_count = 0
+        """The rounds that have repeated a payment since one last executed."""
 
     async def read_rules_version(self) -> int:
         async with self._rules_lock:
@@ -105,20 +105,15 @@ class Dispatcher:
                 await self._store.renew_lease()
                 self._progress.record_renewal(start_time)
 
-    def _needs_exclusive_round(self) -> bool:
-        return self._has_unbound_payment and self._next_noop_count > _MAX_CONCURRENT_NOOPS
-
-    def _take_noop_count(self, has_open_round: bool) -> int:
+    def _take_noop_count(self) -> int:
         """A busy payer on the wallet almost always has the next nonce pending.
 
         So a repeatedly superseded round starts with `noop`s, which move its payments to free nonces.
         """
-        if not self._has_unbound_payment or (has_open_round and self._needs_exclusive_round()):
+        if not self._has_unbound_payment:
             return 0
-        self._has_unbound_payment, noop_count = False, self._next_noop_count
-        is_small = noop_count < _MAX_CONCURRENT_NOOPS
-        self._next_noop_count = 2 * noop_count + 1 if is_small else increase_noop_count(noop_count)
-        return noop_count
+        self._has_unbound_payment, self._retry_count = False, self._retry_count + 1
+        return (1 << min(self._retry_count - 1, _MAX_NOOP_EXPONENT)) - 1
 
     async def _dispatch_payments(self, tasks: asyncio.TaskGroup) -> None:
         """Resolves what earlier dispatchers have left, and then starts rounds."""
@@ -138,9 +133,6 @@ class Dispatcher:
                 interval = min(max((time.monotonic() - round_time) / 64, POLL_SECONDS), _IDLE_POLL_SECONDS)
                 await wait_for_event(self._intake.has_new_payments, interval)
                 continue
-            if round_sizes and self._needs_exclusive_round():
-                await asyncio.wait(round_sizes)
-                continue
             self._progress.start_step()
             round_time, uses_batches = (
                 time.monotonic(),
@@ -150,10 +142,7 @@ class Dispatcher:
             if await check.verify_store(groups[0]):
                 self._progress.finish_step()
                 continue
-            noops: list[Group] = [(noop(), [])] * self._take_noop_count(bool(round_sizes))
-            if len(noops) > _MAX_CONCURRENT_NOOPS:
-                # The `noop`s must outnumber the nonces that others consume from this read to their arrival.
-                await wallet._refresh_nonce()
+            noops: list[Group] = [(noop(), [])] * self._take_noop_count()
             bindings = await sign_groups(wallet, noops + groups)
             await store.bind_payments(bindings)
             # The lease may have lapsed before that commit.
@@ -170,7 +159,7 @@ class Dispatcher:
         executions = [isinstance(end, Execution) for binding, end in resolutions if binding.payment_ids]
         self._has_unbound_payment |= not all(executions)
         if any(executions):
-            self._next_noop_count = 0
+            self._retry_count = 0
         await self._store.record_resolutions(resolutions, await check.check_round(resolutions))
         self._progress.finish_round(time.monotonic() - start_time)
         self._intake.has_work.set()
