@@ -46,3 +46,17 @@ The search now reads the lowest and the highest 8,192 rows above the log, on eve
 **Cost.** A start with new damage reads the same rows as any other.
 
 **Test.** `earlier_damage_does_not_hide_that_a_log_ends_below_its_history`, which also shows that the damage alone still keeps the state.
+
+## Without a start
+
+**Found by** a model tester of the third fix, as a lead. It was reproduced on data directories that a test writes.
+
+**Symptom.** A log had lost its end, its `watermark` was as old, and the node was never started again. A recovery took that log as complete, and ended at height 12 of 20 without a refusal.
+
+**Cause.** Only a start searched the rows. The recovery reads a source without opening it.
+
+**Fix.** The recovery runs the same search, for a row above the last segment's `prior_height` whose proposal lies beyond the log's last record and its watermark. Such a log counts as truncated by any number of blocks.
+
+**Cost.** Up to 16,384 more rows are read per source.
+
+**Test.** `a_recovery_detects_a_log_that_ends_below_its_history_without_a_start`.

@@ -46,8 +46,8 @@ pub enum SalvagedItem<'a> {
     SafetyState(Bytes),
     /// The validator that owns the log.
     Owner(ValidatorId),
-    /// The log ends before its watermark, or a start has found that it may, so it can have lost its latest records. They
-    /// had at most `max_block_count` blocks.
+    /// The log ends before its watermark or a row's proposal, or a start has found that it may, so it can have lost its
+    /// latest records. They had at most `max_block_count` blocks.
     TruncatedLog { max_block_count: u64 },
     /// The log has no readable watermark, so it may have lost any number of its latest records.
     MissingWatermark,
@@ -108,6 +108,6 @@ pub fn salvage_blocks<E: From<StorageError>>(
     min_height: u64,
     visit: Visitor<'_, E>,
 ) -> Result<(), E> {
-    crate::log::salvage::salvage_log(&path.join("log"), chain_id, min_height, visit)?;
+    crate::log::salvage::salvage_log(path, chain_id, min_height, visit)?;
     crate::history::salvage::salvage_history(path, chain_id, min_height, visit)
 }

@@ -199,6 +199,26 @@ fn the_rows_that_a_start_has_cut_still_show_finalized_blocks() {
 }
 
 #[test]
+fn a_recovery_detects_a_log_that_ends_below_its_history_without_a_start() {
+    for has_lost_end in [false, true] {
+        let network = Network::new(4);
+        let chain = network.extend_chain(&[], 20);
+        let source = network.write_source(&chain[..10]);
+        let paths = [".segment", "watermark"].map(|suffix| find_file(&source, suffix));
+        let contents = paths.each_ref().map(|path| std::fs::read(path).unwrap());
+        network.append_to_log(&source, &chain[10..]);
+        drop(network.write_history(&source, &chain[..12]));
+        if has_lost_end {
+            paths.iter().zip(contents).for_each(|(path, bytes)| std::fs::write(path, bytes).unwrap());
+            let older = network.write_source(&chain[..12]);
+            network.assert_loses(&[&source, &older], &chain[..12], "may lack the latest blocks");
+        } else {
+            network.assert_recovers(&[&source], &chain);
+        }
+    }
+}
+
+#[test]
 fn a_start_detects_a_log_that_ends_below_its_history() {
     for fault in ["no segment", "no end", "older copy"] {
         let network = Network::new(4);

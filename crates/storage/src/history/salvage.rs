@@ -104,12 +104,12 @@ pub(crate) fn salvage_history<E: From<StorageError>>(
 /// A log without blocks is below a whole history, so only the lowest and the highest of those rows are read. The former
 /// continue the remaining log, and the latter are the last that the node has finalized.
 pub(crate) fn find_logged_row_above(
-    directory: &DataDirectory,
+    data_path: &Path,
     max_height: u64,
     is_match: impl Fn(RecordLocation) -> bool,
 ) -> Result<Option<u64>> {
     let mut volumes = Vec::new();
-    for (first_height, path) in list_volumes(directory.get_path())?.into_iter().rev() {
+    for (first_height, path) in list_volumes(data_path)?.into_iter().rev() {
         let first_index = max_height.saturating_add(1).saturating_sub(first_height);
         let length = skip_damage(files::find_length(&path.join(ROWS_FILE)))?.flatten().unwrap_or(0);
         volumes.push((first_height, path, first_index..first_index.max(length / ROW_BYTES as u64)));

@@ -11,11 +11,12 @@ use super::format::{
     decode_frame, decode_record,
 };
 use super::packing::unpack_records;
-use super::{LogRecord, NO_LOG_REASON, StoredSafetyState, WATERMARK_FILE};
+use super::{LogRecord, NO_LOG_REASON, RecordLocation, StoredSafetyState, WATERMARK_FILE};
 use crate::DirectoryOwner;
 use crate::direct_io::DirectReader;
 use crate::error::{Result, StorageError};
 use crate::files::{Metadata, list_names};
+use crate::history::salvage::find_logged_row_above;
 use crate::salvage::{SalvagedItem, Visitor, skip_damage};
 
 /// Bounds the bytes that are checksummed for a frame that is not a proposal's.
@@ -26,11 +27,12 @@ const MIN_PROPOSAL_BYTES: u64 = PROPOSAL_PREFIX_BYTES as u64 + 121;
 const MAX_GROUP_BYTES: usize = 2 * super::MAX_RECORD_BYTES;
 
 pub(crate) fn salvage_log<E: From<StorageError>>(
-    log_path: &Path,
+    data_path: &Path,
     chain_id: ChainId,
     min_height: u64,
     visit: Visitor<'_, E>,
 ) -> Result<(), E> {
+    let log_path = &data_path.join("log");
     let names = skip_damage(SegmentName::list_segments(log_path))?.unwrap_or_default();
     let first_index = names.iter().rposition(|name| name.prior_height < min_height).unwrap_or(0);
     let file_names = skip_damage(list_names(log_path))?.unwrap_or_default();
@@ -65,6 +67,16 @@ pub(crate) fn salvage_log<E: From<StorageError>>(
             false => u64::MAX,
         };
         visit(SalvagedItem::TruncatedLog { max_block_count })?;
+    }
+    // The watermark can be as outdated as the log's end. Lower rows can refer to a log that this one has replaced.
+    let known_end = Some(end).max(watermark).max(later_end);
+    let is_lost = |RecordLocation { segment, offset, .. }| {
+        Some(Watermark { sequence: segment.sequence, length: offset }) >= known_end
+    };
+    if let Some(name) = names.last()
+        && skip_damage(find_logged_row_above(data_path, name.prior_height, is_lost))?.flatten().is_some()
+    {
+        visit(SalvagedItem::TruncatedLog { max_block_count: u64::MAX })?;
     }
     owners.into_iter().map(SalvagedItem::Owner).try_for_each(visit)
 }

@@ -106,7 +106,7 @@ impl LogScan {
         let is_unexplained = |RecordLocation { segment, offset, .. }| {
             !has_new_damage || Some(Watermark { sequence: segment.sequence, length: offset }) >= end
         };
-        if let Some(height) = find_logged_row_above(directory, scan.max_height, is_unexplained)? {
+        if let Some(height) = find_logged_row_above(directory.get_path(), scan.max_height, is_unexplained)? {
             let reason =
                 format!("the log lacks the block at height {height}, which the history has taken from it");
             scan.defects.push((scan.next_sequence, reason));

@@ -301,7 +301,7 @@ fn a_damaged_header_and_first_batch_hide_no_record_from_a_recovery_even_after_a_
         }
         Ok::<_, StorageError>(())
     };
-    salvage::salvage_log(&fixture.directory.get_log_path(), CHAIN_ID, 0, &mut collect_proposal).unwrap();
+    salvage::salvage_log(fixture.directory.get_path(), CHAIN_ID, 0, &mut collect_proposal).unwrap();
     assert!(actual == [bytes], "the intact batches of the segment are unreadable");
 }
 
