@@ -25,22 +25,20 @@ The low height of a transaction and the high slot were found after the other fix
 **Tests.** `test_false_state_wastes_no_confirmation`, `overstated_slot_does_not_prevent_the_confirmation_of_a_payee`, `node_that_does_not_prove_its_payment_stops_no_payout_that_two_others_confirm`, and the test of altered replies, which accepts no refusal any more.
 `validator_cannot_raise_the_height_of_a_confirmation` expected the refusal of a high height. It now checks what that refusal protected: the confirmation covers no later payment. A model's second reading found it as strict: with the false height as its cutoff, the last command would pay instead of failing.
 
-## An invented hold
+## Open: an invented hold
 
-**Found by** a model's reading, and reproduced with four validators, of which one gives a real hold the amount of a row. The payer must have held funds, and the hold's record must be pruned. The payout refused the row until `--pay-again=LINE`, or until that node was removed from `--rpc`.
+**Found by** a model's reading, and reproduced with four validators, of which one gives a real hold the amount of a row. The payer must have held funds, and the hold's record must be pruned. The payout refuses the row until `--pay-again=LINE`, or until that node is removed from `--rpc`. Nothing is paid wrongly.
 
 **Cause.** A list of holds has no proof, and a hold without a record matches any reference. The searches of several nodes are united, so that one correct node reveals a hold that the others omit.
 
-**Fix.** A live hold without a record is dropped once validators with over 1/3 of the stake, and at least two, list no match of it. One of them is correct, and its history has any capture, which is the premise of the whole search. They count by the hold's id and not by its amount, so that two correct nodes which see it before and after a change do not refute each other.
+**Failed attempt.** Commit 87779114 dropped a hold without a record once validators with over 1/3 of the stake listed no match of it, because one of them is correct. A model tester showed that correct validators can omit a true match: [one partial capture](partial-capture-hides-hold-from-payout.md) reached their concurrent searches alike, and the row was paid twice. That omission is fixed, but any other would also turn a refusal into a second payment, so the commit is reverted.
 
-**Cost.** While the nodes disagree on such a hold, the search waits for further ones.
-
-**Test.** `one_node_can_neither_invent_nor_hide_a_hold_with_a_pruned_record`.
+**Test.** `known_issue_node_invents_a_hold_with_a_pruned_record`.
 
 ## Open: a false amount of a hold with a record
 
-**Found by** a model's reading of that fix. A node gives a real hold, which has a row's recipient and reference, that row's amount. The record proves the reference, but not the amount, which may have changed. The payout refuses the row until `--pay-again=LINE`, or until that node is removed from `--rpc`. Nothing is paid wrongly.
+**Found by** a model's reading of that attempt. A node gives a real hold, which has a row's recipient and reference, that row's amount. The record proves the reference, but not the amount, which may have changed. The payout refuses the row until `--pay-again=LINE`, or until that node is removed from `--rpc`. Nothing is paid wrongly.
 
-**Why the fix omits it.** Correct validators can omit a true match that has a record: the hold may be later than their state, or have a row's payment id and another recipient, which only an archive shows. Dropping it would turn a refusal into a second payment. Refuting only a match by amount, whose record precedes the search's minimum slot, seems safe and was not tried.
+**Why the attempt omitted it.** Correct validators can omit a true match that has a record: the hold may be later than their state, or have a row's payment id and another recipient, which only an archive shows. Dropping it would turn a refusal into a second payment. Refuting only a match by amount, whose record precedes the search's minimum slot, was not tried.
 
 **Test.** `known_issue_node_gives_a_hold_the_amount_of_a_row`.

@@ -1,7 +1,7 @@
 //! Repeats a search on the listed nodes separately. No proof shows that a history lists every payment that another
 //! wallet sent from the payer's account, but one honest node does.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::future::ready;
 use std::time::Duration;
 
@@ -37,29 +37,11 @@ fn build_key(earlier: &EarlierPayment) -> PaymentKey {
     }
 }
 
-/// Returns the id of `earlier` if it is a live hold without a record, which a node may have invented.
-fn get_unproven_hold_id(earlier: &EarlierPayment) -> Option<u64> {
-    earlier.nonce.filter(|_| earlier.is_live_hold && earlier.record.is_none())
-}
-
-/// One node's result of a search.
-struct NodeAnswer {
-    /// The node's id, if a validator with stake has signed its responses.
-    validator: Option<ValidatorId>,
-    /// Its proven payments, or none if the first search has them all.
-    payments: Vec<EarlierPayment>,
-    /// The live holds among all of its payments.
-    hold_ids: HashSet<u64>,
-}
-
-/// What the separate searches add to the first one, and what they refute.
+/// What the separate searches add to the first one.
 #[derive(Default)]
 pub struct NodeSearches {
     /// The proven payments of each node that lists one which the first search lacks.
     payment_lists: Vec<Vec<EarlierPayment>>,
-    /// The holds without a record that match no row on validators with over 1/3 of the stake. One of those is correct,
-    /// and its list has any capture of them.
-    refuted_holds: HashSet<u64>,
 }
 
 /// Too few nodes have served a search.
@@ -122,9 +104,8 @@ pub async fn check_node_count(client: &Client) -> anyhow::Result<()> {
 }
 
 impl NodeSearches {
-    /// Asks the listed nodes until validators with over 1/3 of the stake, and at least two, have answered, and as many
-    /// agree on each hold without a record. Fails if less stake answers, unless the user trusts the node that served
-    /// `search`, whose result is `payments`.
+    /// Asks the listed nodes until validators with over 1/3 of the stake, and at least two, have answered. Fails with
+    /// less stake, unless the user trusts the node that served `search`, whose result is `payments`.
     pub async fn run_searches(search: &Search<'_>, payments: &[EarlierPayment]) -> anyhow::Result<Self> {
         let (addresses, mut searches) = (search.client.list_addresses(), Self::default());
         let trusts_node = search.client.get_options().trusts_node;
@@ -136,34 +117,17 @@ impl NodeSearches {
         let mut answers = futures_util::stream::iter(list_distinct_addresses(search.client))
             .map(|address| search_node(search, address, &known_keys))
             .buffer_unordered(required_count.max(2));
-        // Each validator has the live holds that it lists.
-        let (mut validators, mut proof_error) = (HashMap::<ValidatorId, HashSet<u64>>::new(), None);
-        let mut unproven_holds = HashSet::<_>::from_iter(payments.iter().filter_map(get_unproven_hold_id));
-        let mut has_disputed_hold = false;
-        while (validators.len() < required_count.max(2) || has_disputed_hold)
+        let (mut validators, mut proof_error) = (HashSet::<ValidatorId>::new(), None);
+        while validators.len() < required_count.max(2)
             && let Some(answer) = answers.next().await
         {
             match answer {
-                Ok(Some(NodeAnswer { validator, payments, hold_ids })) => {
-                    unproven_holds.extend(payments.iter().filter_map(get_unproven_hold_id));
+                Ok(Some((validator, payments))) => {
                     searches.payment_lists.push(payments);
-                    if let Some(validator) = validator {
-                        validators.entry(validator).or_default().extend(hold_ids);
-                    }
+                    validators.extend(validator);
                 }
                 Ok(None) => {}
                 Err(error) => proof_error = Some(error),
-            }
-            (has_disputed_hold, searches.refuted_holds) = (false, HashSet::new());
-            for hold_id in &unproven_holds {
-                let listed_count = validators.values().filter(|hold_ids| hold_ids.contains(hold_id)).count();
-                if listed_count >= required_count.max(2) {
-                    continue;
-                }
-                match validators.len() - listed_count >= required_count.max(2) {
-                    true => _ = searches.refuted_holds.insert(*hold_id),
-                    false => has_disputed_hold = true,
-                }
             }
         }
         // Otherwise a correct validator has answered, and has listed that payment if it exists.
@@ -177,25 +141,22 @@ impl NodeSearches {
         Ok(searches)
     }
 
-    /// Adds the payments that `payments` lacks, and removes the refuted holds.
+    /// Adds the payments that `payments` lacks.
     pub fn extend_payments(self, payments: &mut Vec<EarlierPayment>) {
         for list in self.payment_lists {
             let known_keys = HashSet::<_>::from_iter(payments.iter().map(build_key));
             payments.extend(list.into_iter().filter(|earlier| !known_keys.contains(&build_key(earlier))));
         }
-        payments.retain(|earlier| {
-            get_unproven_hold_id(earlier).is_none_or(|hold_id| !self.refuted_holds.contains(&hold_id))
-        });
     }
 }
 
-/// Runs `search` on the node at `address`. `known_keys` are those of the first search. Returns `None` if the node cannot
-/// serve it.
+/// Returns the id of the node at `address`, if a validator with stake has signed its responses, and its proven payments, which are empty
+/// if `known_keys` has them all. Returns `None` if the node cannot serve `search`.
 async fn search_node(
     search: &Search<'_>,
     address: &str,
     known_keys: &HashSet<PaymentKey>,
-) -> anyhow::Result<Option<NodeAnswer>> {
+) -> anyhow::Result<Option<(Option<ValidatorId>, Vec<EarlierPayment>)>> {
     let Some((client, options)) = connect_node(search, address).await else { return Ok(None) };
     let mut first_height = search.first_height;
     // With a false and low height for `--since`, one validator would exclude the nodes that have pruned it.
@@ -209,12 +170,6 @@ async fn search_node(
     }
     let node_search = Search { client: &client, first_height, options, ..*search };
     let Ok(payments) = node_search.search_history(false, |_| Ok(())).await else { return Ok(None) };
-    let list_hold_ids = |payments: &[EarlierPayment]| {
-        HashSet::<_>::from_iter(
-            payments.iter().filter(|earlier| earlier.is_live_hold).filter_map(|hold| hold.nonce),
-        )
-    };
-    let mut hold_ids = list_hold_ids(&payments);
     let payments = match payments.iter().all(|earlier| known_keys.contains(&build_key(earlier))) {
         true => Vec::new(),
         false => node_search.search_history(true, |_| Ok(())).await.map_err(|error| {
@@ -224,10 +179,9 @@ async fn search_node(
             )
         })?,
     };
-    hold_ids.extend(list_hold_ids(&payments));
     // A node that is not identified can still reveal a payment.
     let validator = search.client.identify_node(&client).await.unwrap_or(None);
-    Ok(Some(NodeAnswer { validator, payments, hold_ids }))
+    Ok(Some((validator, payments)))
 }
 
 /// Returns a client of the node at `address` alone, and the options for a current state, unless that node is unavailable.
