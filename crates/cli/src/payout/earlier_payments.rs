@@ -582,7 +582,8 @@ impl<'a> Search<'a> {
             // Before the balance, so that a hold that is captured meanwhile is in the history.
             let (mut holds, slot) = read_account_holds(client, account, self.options).await?;
             let latest = client.get_verified_balance(account, self.options.with_min_slot(slot)).await?;
-            holds.retain(|hold| hold.from == account && hold.amount <= latest.value.held);
+            let held_amount = latest.value.held;
+            holds.retain(|hold| hold.from == account && held_amount > 0);
             let (asset, history) = (latest.value.asset, AccountHistory { client, latest });
             let opening_balance = match self.first_height {
                 1 => history.read_opening_balance(1).await?,
@@ -660,6 +661,11 @@ impl<'a> Search<'a> {
             };
             let heights = self.first_height..history.get_end_height();
             history.visit_postings(heights, opening_balance, collect_payments).await?;
+            // A partial capture between the list and the balance has lowered only `held_amount`.
+            holds.retain(|hold| {
+                let captured_amount = captured_amounts.get(&hold.hold_id).copied().unwrap_or(0);
+                hold.amount <= held_amount.saturating_add(captured_amount)
+            });
             payments.extend(
                 self.build_live_holds(&holds, &listed_captures, &rows, &id_rows, verifies_records).await?,
             );

@@ -1,6 +1,12 @@
 //! A hold matches a row by its id and by each amount that it has had.
 
+use std::process::Command;
+use std::sync::Mutex;
+
+use serde_json::Value;
+
 use super::write_list;
+use crate::proxy::Proxy;
 use crate::shell::Shell;
 
 const PAY: &str = "payout pay.csv --key alice";
@@ -40,5 +46,26 @@ fn extended_hold_matches_with_its_funds_and_its_captures() {
         write_list(&shell, "pay.csv", &[&format!("2,{amount},EUR,hotel")]);
         shell.assert_failure(PAY, "line 2: held for capture");
     }
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000040.00");
+}
+
+#[test]
+fn partial_capture_during_the_search_hides_no_hold() {
+    static CAPTURE: Mutex<Option<Command>> = Mutex::new(None);
+    let shell = Shell::start(1);
+    // Only the list of holds shows the sum of 100.
+    place_hold(&shell, 85, "hotel");
+    shell.run_text("hold extend --key alice --to bob --id 0 --add 15");
+    write_list(&shell, "pay.csv", &["2,100,EUR,hotel"]);
+    let capture = "hold capture --key bob --from alice --id 0 --amount 40 --keep-remainder";
+    *CAPTURE.lock().unwrap() = Some(shell.build_command(capture));
+    let run_capture = |_: &mut Value| {
+        if let Some(mut command) = CAPTURE.lock().unwrap().take() {
+            command.output().unwrap();
+        }
+    };
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    proxy.alter_values("getHolds", run_capture);
+    shell.assert_failure(&format!("{PAY} --trust-node --rpc {}", proxy.address), "line 2: held for capture");
     assert_eq!(shell.read_balance("bob", "EUR"), "1000040.00");
 }
