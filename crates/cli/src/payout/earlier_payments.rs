@@ -335,10 +335,16 @@ impl<'a> Search<'a> {
             _ => self.node_cache.responsive_client.get_or_try_init(connect_client).await?,
         };
         let read_record = async |client| {
-            let Some(record) = Search { client, ..*self }.read_nonce_record(hold_id).await? else {
-                return Ok(None);
+            // The outer error is that of the proof, and the inner one that of the lookup.
+            let prove_record = async || match (Search { client, ..*self }).read_nonce_record(hold_id).await {
+                Ok(Some(record)) if needs_proof => {
+                    check_against_proof(client, &record).await.map(|()| Ok(Some(record)))
+                }
+                result => Ok(result),
             };
-            anyhow::Ok((!needs_proof || check_against_proof(client, &record).await.is_ok()).then_some(record))
+            let is_false_record =
+                |error: &anyhow::Error| error.downcast_ref().is_some_and(ClientError::is_contradiction);
+            Client::retry_from_next_node(client, prove_record, is_false_record).await.unwrap_or(Ok(None))
         };
         let record = read_record(client).await?;
         let has_slow_node = client.list_addresses().len() < self.client.list_addresses().len();

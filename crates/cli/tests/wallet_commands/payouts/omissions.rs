@@ -499,6 +499,43 @@ fn known_issue_node_gives_a_hold_the_amount_of_a_row() {
 }
 
 #[test]
+fn false_record_of_a_captured_hold_stops_no_payout() {
+    let shell = Shell::start(4);
+    shell.run_text(&HOLD.replace("hidden", "id=january"));
+    shell.run_text("hold capture --key carol --from alice --id 0");
+    let mut addresses = shell.cluster.list_rpc_addresses();
+    let proxy = Proxy::start(&addresses[0], None);
+    addresses[0] = proxy.address.clone();
+    proxy.alter_values("getTransactionByNonce", |record| record["height"] = json!(1));
+    let command = format!("payout pay.csv --key alice --dry-run --rpc {}", addresses.join(","));
+    for (id, paid_count) in [("february", 0), ("january", 1)] {
+        shell.write_file("pay.csv", format!("to,amount,asset,payment_id\n3,5,EUR,{id}\n"));
+        assert_eq!(shell.run_json(&command)["already_paid"], paid_count);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a withheld record of a hold stops the payout")]
+fn known_issue_second_node_withholds_the_record_of_a_hold() {
+    let shell = Shell::start(4);
+    let record = shell.run_json(&HOLD.replace("hidden", "id=january"))["record"].take();
+    let since = format_since(&send_later_transfer(&shell, &record));
+    shell.run_text("hold capture --key carol --from alice --id 0");
+    shell.write_file("pay.csv", "to,amount,asset,payment_id\n3,6,EUR,february\n");
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(1), None);
+    let addresses = format!("{},{}", shell.cluster.get_rpc_address(0), proxy.address);
+    let command = format!("payout pay.csv --key alice --dry-run {since} --rpc {addresses}");
+    shell.run_text(&command);
+    let response_alteration = Some(("getTransactionByNonce", report_pruned_history as fn(&mut Value)));
+    proxy.set_faults(Faults { response_alteration, ..Faults::default() });
+    let error = String::from_utf8(shell.build_command(&command).output().unwrap().stderr).unwrap();
+    assert!(
+        !error.contains("line 2: a hold that was captured"),
+        "a withheld record of a hold stops the payout"
+    );
+}
+
+#[test]
 fn unrelated_live_hold_needs_no_nonce_before_the_search() {
     let shell = Shell::start(4);
     shell.run_text("hold place --key alice --to bob --amount 900 --asset EUR --expires-in 1h");
