@@ -12,6 +12,6 @@
 
 **Cost.** While the archive lacks those blocks, every run of that payout asks it and warns.
 
-**Limits,** by reading. A completion ends the comparison on the successor, so an inherited hold that is captured after it, and before the archive returns, is not reported. A second recovery keeps the open comparison only of an unfinished payout, and then applies it to all paid rows, which may repeat a report.
+**Limits,** by reading. A completion ends the comparison on the successor, so an inherited hold that is captured after it, and before the archive returns, is not reported. [A second recovery](second-recovery-ends-postponed-comparison.md) can end the open comparison, or repeat a report.
 
 **Tests.** `run_that_fails_in_an_archive_outage_leaves_the_comparison_to_the_next`, `run_that_completes_without_the_archive_leaves_the_comparison_to_the_next`.

@@ -526,6 +526,48 @@ fn run_that_completes_without_the_archive_leaves_the_comparison_to_the_next() {
     });
 }
 
+/// Interrupts a payout of `RENT`, and repeats that row and `SALARY` as another payer. After a recovery, calls `run_payout`
+/// without an archive. Returns the output of the payout's run after a second recovery.
+fn rerun_after_two_recoveries(run_payout: impl FnOnce(&Shell)) -> std::process::Output {
+    let mut first = start_validator();
+    let shell = Shell::new(&first);
+    shell.write_payout("pay.csv", &["RENT"]);
+    shell.interrupt_command("payout pay.csv");
+    shell.write_payout("other.csv", &["RENT", "SALARY"]);
+    shell.run_json("payout other.csv --state-dir other --pay-again");
+    let directory = write_successor(&mut first, "second");
+    let mut second = first.start_successor("second");
+    let first_archive = SealedArchive::start(&directory, &directory, &[]).unwrap();
+    shell.with_archives(&[&first_archive.address]).run_json("payout pay.csv --dry-run");
+    run_payout(&shell);
+    let directory = write_successor(&mut second, "third");
+    let _third = second.start_successor("third");
+    let second_archive = SealedArchive::start(&directory, &directory, &[]).unwrap();
+    let shell = shell.with_archives(&[&first_archive.address, &second_archive.address]);
+    shell.build_command("payout pay.csv --trust-old-archive").output().unwrap()
+}
+
+#[test]
+fn second_recovery_reports_no_row_that_is_confirmed_against_the_first_chain() {
+    let output = rerun_after_two_recoveries(|shell| {
+        shell.write_payout("pay.csv", &["RENT", "SALARY"]);
+        shell.interrupt_command("payout pay.csv --pay-again=3");
+    });
+    let message = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success() && message.contains(COMPARISON_WARNING), "{message}");
+}
+
+#[test]
+#[should_panic(expected = "the repetition on the first chain is not reported")]
+fn known_issue_second_recovery_ends_a_postponed_comparison() {
+    let output = rerun_after_two_recoveries(|shell| _ = shell.run_json("payout pay.csv"));
+    let message = String::from_utf8(output.stderr).unwrap();
+    if !message.contains("May be paid twice: line 2") {
+        assert!(output.status.success() && message.contains(COMPARISON_WARNING), "{message}");
+        panic!("the repetition on the first chain is not reported");
+    }
+}
+
 /// Inherits the journal of that payout as release 0.4.0 does, and returns the path of the ended chain's journal.
 fn inherit_without_comparison(shell: &Shell) -> PathBuf {
     shell.run_json("payout pay.csv --dry-run");

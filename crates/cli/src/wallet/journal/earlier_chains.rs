@@ -29,9 +29,17 @@ impl JournalState {
     fn build_comparison(&self, inherited: &[Attempt], generation: usize) -> Record {
         let completed_attempts = self.attempts[..self.completed_attempt_count].iter();
         let completed_rows = HashSet::<_>::from_iter(completed_attempts.map(|attempt| &attempt.row));
+        // The record has one cutoff, and a row of this chain may be confirmed against a payment after the pending one.
         let pending_cutoff = (self.pending_comparison.as_ref())
-            .filter(|pending| pending.attempt_indexes.start == self.completed_attempt_count)
+            .filter(|pending| pending.attempt_indexes == (self.completed_attempt_count..inherited.len()))
             .map(|pending| pending.cutoff);
+        if let Some(pending) = self.pending_comparison.as_ref().filter(|_| pending_cutoff.is_none()) {
+            eprintln!(
+                "Warning: the {} rows that were paid before an earlier recovery were not compared with the payments \
+                 before it, and no later run compares them",
+                pending.attempt_indexes.len()
+            );
+        }
         let height = self.compared_height.or(self.decisions.end_height);
         Record::InheritedComparison {
             completed_count: inherited
