@@ -571,6 +571,11 @@ fn known_issue_second_recovery_ends_a_postponed_comparison() {
 /// Inherits the journal of that payout as release 0.4.0 does, and returns the path of the ended chain's journal.
 fn inherit_without_comparison(shell: &Shell) -> PathBuf {
     shell.run_json("payout pay.csv --dry-run");
+    remove_comparison_records(shell)
+}
+
+/// Removes the records that release 0.4.0 omits from the inherited journal. Returns the path of the ended chain's journal.
+fn remove_comparison_records(shell: &Shell) -> PathBuf {
     let list_paths = |path: PathBuf| std::fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
     let (new_journals, old_journals): (Vec<_>, Vec<_>) = list_paths(shell.directory.join("state"))
         .filter(|path| path.is_dir())
@@ -579,7 +584,9 @@ fn inherit_without_comparison(shell: &Shell) -> PathBuf {
         .filter(|(text, _)| text.contains("pay.csv"))
         .partition(|(text, _)| text.contains(r#"{"inherited":"#));
     let (text, path) = &new_journals[0];
-    let lines = text.split_inclusive('\n').filter(|line| !line.starts_with(r#"{"inherited_comparison":"#));
+    let is_comparison =
+        |line: &&str| line.starts_with(r#"{"inherited_comparison":"#) || line.contains(r#""compared"#);
+    let lines = text.split_inclusive('\n').filter(|line| !is_comparison(line));
     std::fs::write(path, String::from_iter(lines)).unwrap();
     old_journals[0].1.clone()
 }
@@ -589,6 +596,26 @@ fn journal_inherited_by_release_0_4_0_is_compared() {
     recover_unfinished_payout("transfer --reference RENT", |shell, _| {
         inherit_without_comparison(&shell);
         assert_reported_once(&shell, "paid at");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the repetition before the run of 0.4.0 is not reported")]
+fn known_issue_run_of_release_0_4_0_on_the_successor_hides_a_repetition() {
+    recover_unfinished_payout("transfer --reference HOTEL", |shell, _| {
+        let options = "--reference RENT --state-dir other --commitment finalized";
+        shell.run_json(&format!("transfer --to 2 --asset EUR --amount 2 {options}"));
+        // Release 0.4.0 neither makes this report nor records it.
+        shell.assert_failure("payout pay.csv --trust-old-archive", "May be paid twice: line 2");
+        shell.write_payout("pay.csv", &["RENT", "SALARY"]);
+        shell.interrupt_command("payout pay.csv --trust-old-archive");
+        remove_comparison_records(&shell);
+        let output = shell.build_command("payout pay.csv --trust-old-archive").output().unwrap();
+        let message = String::from_utf8(output.stderr).unwrap();
+        if !message.contains("May be paid twice: line 2") {
+            assert!(output.status.success(), "{message}");
+            panic!("the repetition before the run of 0.4.0 is not reported");
+        }
     });
 }
 
