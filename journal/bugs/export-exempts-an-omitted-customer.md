@@ -21,7 +21,7 @@
 - A check before the gap's first commit misses a wallet that joins, leaves and rejoins later.
 - Starting a cursor of 0.4.0 with a gap would also name the wallets that leave after the upgrade, and whose rows the new command has written.
 
-**Not detected.** A wallet that left and rejoined while release 0.4.0 exported.
+**Not detected.** A wallet that left and rejoined while release 0.4.0 exported, or [on a node of that release](export-omits-customer-on-old-node.md).
 
 **Other clients.** Python's `getPostings` iterator yields only the rows and merges no heights. TypeScript has no such method.
 

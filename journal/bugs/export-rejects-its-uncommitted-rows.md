@@ -12,4 +12,6 @@ Rejected: truncating without that check, which would [delete another export's ro
 
 **Cost.** Such a restart reads the uncommitted blocks twice. If another export has appended only rows that this one selects too, they are rewritten among its own.
 
+**Not covered.** The rows of [a customer whose removal the node lacks](export-rejects-rows-of-unrecorded-customer.md).
+
 **Test.** `test_export_replaces_only_its_own_uncommitted_rows_after_a_new_customer`.

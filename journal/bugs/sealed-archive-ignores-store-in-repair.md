@@ -10,7 +10,7 @@
 
 **Rejected.** Trusting the store's read path, as the tester proposed. It verifies no confirmation, and on an ended chain it can link a block to a source's checkpoint, which no repair may trust.
 
-**Not covered.** If the damage continues above the store's end, only the blocks up to an own checkpoint among the store's last 256 are repaired. A gateway repairs through the state sync, and so only from its sources, until it prunes the damaged blocks itself.
+**Not covered.** If the damage continues above the store's end, only the blocks up to an own checkpoint among the store's last 256 are repaired. A gateway repairs through the state sync, and so only from its sources, until it prunes the damaged blocks itself. The repair also [stops at a lost object, and is slow after lost rows](repair-from-store-stops-or-repeats.md).
 
 **Cost.** None without damage.
 

@@ -314,3 +314,60 @@ def test_export_replaces_only_its_own_uncommitted_rows_after_a_new_customer(
     replay = run_command(cluster, f"export postings --guardian carol --after-height {cursor['height']}")
     assert output_path.read_bytes() == rows[:offset] + replay.stdout.encode()
     assert len(read_references(cluster)) == 2
+
+
+@known_issue
+def test_known_issue_export_rejects_its_uncommitted_rows_of_an_unrecorded_customer(
+    restartable: RestartableCluster,
+) -> None:
+    cluster, directory = restartable.cluster, restartable.cluster.directory.parent
+    cursor_path, output_path = directory / "postings.cursor", directory / "postings.jsonl"
+    for name in ("alice", "bob"):
+        run_command(cluster, f"wallet set-guardians carol --key {name} --commitment finalized")
+    run_command(cluster, EXPORT)
+    committed_cursor = cursor_path.read_bytes()
+    pay_as_customer(cluster, "bob", "CLOSING")
+    run_command(
+        cluster, "transfer --key alice --to carol --amount 1 --reference LATER --commitment finalized"
+    )
+    # The second run is the control: a node with the removal replays the uncommitted rows.
+    for _ in range(2):
+        run_command(cluster, EXPORT)
+        assert read_references(cluster) == ["CLOSING", "LATER"]
+        # This is the state after a kill between the rows and their commit.
+        cursor_path.write_bytes(committed_cursor)
+    rows = output_path.read_bytes()
+    restartable.restart_from_later_snapshot(keeps_record=False)
+    results = [run_command(cluster, EXPORT, check=False) for _ in range(2)]
+    if all("has bytes that are not this export's rows" in result.stderr for result in results):
+        assert output_path.read_bytes() == rows
+        # This is the manual's remedy.
+        output_path.write_bytes(rows[: json.loads(committed_cursor)["output_bytes"]])
+        assert f"wallet {BOB} has removed guardian" in run_command(cluster, EXPORT, check=False).stderr
+        assert run_command(cluster, EXPORT).stderr == ""
+        assert read_references(cluster) == ["LATER"]
+        raise KnownIssueError("each run has rejected the export's own uncommitted rows")
+
+
+@known_issue
+async def test_known_issue_export_omits_a_customer_on_a_node_of_0_4_0(cluster: Cluster) -> None:
+    run_command(cluster, EXPORT)
+    run_command(cluster, "wallet set-guardians carol --key bob")
+    run_command(cluster, "transfer --key bob --to carol --amount 10 --reference CLOSING")
+    run_command(cluster, "wallet remove-guardians --key bob --commitment finalized")
+    omitted_references: list[str] = []
+
+    def downgrade_page(page: Any) -> None:
+        """Release 0.4.0 selects no former customer, and sends neither field."""
+        omitted_references.extend(row["reference"] for row in page["items"])
+        page["items"] = []
+        for name in ("newCustomers", "completeAfterHeight"):
+            page.pop(name, None)
+
+    async with run_proxy(cluster.addresses[0]) as proxy:
+        proxy.alterations["getPostings"] = downgrade_page
+        result = await asyncio.to_thread(run_command, cluster, f"{EXPORT} --rpc={proxy.address}", check=False)
+    assert "upgrade the node" in result.stderr
+    if result.returncode == 0 and not read_references(cluster):
+        assert "CLOSING" in omitted_references
+        raise KnownIssueError("the export has succeeded without a debit that was made under the guardian")

@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import json
 import os
+import re
 import shutil
 import signal
 import struct
@@ -16,6 +17,7 @@ from typing import Any
 
 import pytest
 from conftest import PROGRAM, reserve_ports
+from known_issues import KnownIssueError, known_issue
 from test_known_issues import post_request
 
 TIMEOUT_SECONDS = 300
@@ -29,6 +31,9 @@ PRUNING_SETTINGS = [
 CATALOG_HEADER_LENGTH = 84
 # The first and the end height, and then the level, the two roots and a flag.
 SEGMENT_FORMAT = struct.Struct("<QQ150s")
+CHECKPOINT_INTERVAL = 256
+# The length of one height's entry in a volume's `rows` file.
+ROW_LENGTH = 109
 
 
 def poll_until(condition: Callable[[], object], timeout_seconds: float) -> bool:
@@ -417,44 +422,135 @@ def test_new_gateway_serves_the_blocks_below_a_lost_volume(network: Network) -> 
     assert gateway.has_pruned(lost_height)
 
 
+class ArchiveScenario:
+    """A chain with one payment and a history store, and the sealed archive of its recovery."""
+
+    def __init__(self, network: Network) -> None:
+        self.network, self.store = network, network.directory / "store"
+        self.data_directory = network.directory / "next/predecessor/data"
+        [self.validator] = network.create_validators(1)
+        self.archive = network.create_node("archive", "archive", 20, 21)
+        self.start_validator()
+        self.validator.wait_for_blocks(1)
+        command = f"transfer --key=alice --to=bob --amount=7 --rpc={self.validator.address}"
+        self.payment_id = network.run_command(command)["id"]
+        wait_until("the payment is finalized", lambda: self.read_record(self.validator))
+        self.record = self.read_record(self.validator)
+
+    def start_validator(self) -> None:
+        # The stopped archive prevents a pruning.
+        tuning = [f"archive_addresses = ['{self.archive.address}']", format_store_setting(self.store)]
+        self.network.start_node(self.validator, *PRUNING_SETTINGS, *tuning)
+
+    def read_record(self, node: Node) -> Any:
+        response = post_request(node.address, "getTransaction", id=self.payment_id, minContextSlot=0)
+        return response.get("result", {}).get("value")
+
+    def seal_archive(self, min_height: int) -> None:
+        """The archive's snapshot is above `min_height`, and the store has the blocks up to that snapshot."""
+
+        def list_snapshot_heights() -> list[int]:
+            paths = self.validator.directory.glob("data/snapshots/[0-9]*.snapshot")
+            return [int(path.stem) for path in paths]
+
+        # The archive's replay would repair the blocks above its snapshot.
+        wait_until("each snapshot is later", lambda: min(list_snapshot_heights(), default=0) > min_height)
+        self.validator.kill_process()
+        self.network.run_command(
+            "recover successor --genesis mesa-data/genesis.json --output-dir next mesa-data/validator-0/data"
+        )
+        snapshot_height = max(list_snapshot_heights())
+        self.start_validator()
+        wait_until("the history is sealed", lambda: read_sealed_height(self.store) >= snapshot_height)
+        self.validator.kill_process()
+        self.archive.settings.append(f"successor_genesis_file = '{self.network.directory}/next/genesis.json'")
+
+    def damage_blocks(self, damage: str) -> None:
+        for path in self.data_directory.glob("history/*/data"):
+            path.write_bytes(bytes(path.stat().st_size if damage == "zeroed" else 0))
+
+    def start_archive(self, store: Path) -> None:
+        setting = format_store_setting(store, is_writer=False)
+        self.network.start_node(self.archive, setting, data_directory=self.data_directory)
+
+    def list_repaired_heights(self) -> list[int]:
+        """Returns the first height of each batch that the archive has logged as repaired."""
+        heights = re.findall(r"history repaired first_height=(\d+)", self.archive.read_log())
+        return [int(height) for height in heights]
+
+    def wait_for_repair(self) -> None:
+        wait_until("the archive serves the payment", lambda: self.read_record(self.archive))
+        assert self.read_record(self.archive) == self.record
+        wait_until("the archive is ready", lambda: read_readiness(self.archive)[0] == 200)
+
+
 @pytest.mark.parametrize("damage", ["zeroed", "emptied"])
 def test_sealed_archive_repairs_damaged_blocks_from_the_store(network: Network, damage: str) -> None:
     """Over 300 blocks are damaged, which exceeds one batch of the repair."""
-    [validator], store = network.create_validators(1), network.directory / "store"
-    archive = network.create_node("archive", "archive", 20, 21)
-    # The stopped archive prevents a pruning.
-    tuning = [*PRUNING_SETTINGS, f"archive_addresses = ['{archive.address}']", format_store_setting(store)]
-    network.start_node(validator, *tuning)
-    validator.wait_for_blocks(1)
-    payment = network.run_command(f"transfer --key=alice --to=bob --amount=7 --rpc={validator.address}")
+    scenario = ArchiveScenario(network)
+    scenario.seal_archive(max(scenario.record["height"], 300))
+    scenario.damage_blocks(damage)
+    scenario.start_archive(scenario.store)
+    scenario.wait_for_repair()
+    assert "history repaired" in scenario.archive.read_log()
 
-    def read_record(node: Node) -> Any:
-        response = post_request(node.address, "getTransaction", id=payment["id"], minContextSlot=0)
-        return response.get("result", {}).get("value")
 
-    wait_until("the payment is finalized", lambda: read_record(validator))
-    record = read_record(validator)
-    min_height = max(record["height"], 300)
+@known_issue
+def test_known_issue_lost_store_object_stops_the_repair_of_lower_blocks(network: Network) -> None:
+    scenario, volume_blocks = ArchiveScenario(network), RETENTION_BLOCKS // 4
+    # A checkpoint of the archive lies between the payment and the lost volume.
+    lost_height = (scenario.record["height"] // CHECKPOINT_INTERVAL + 1) * CHECKPOINT_INTERVAL + volume_blocks
+    scenario.seal_archive(lost_height + volume_blocks)
+    scenario.damage_blocks("zeroed")
+    first_height = (lost_height - 1) // volume_blocks * volume_blocks + 1
+    end_height = first_height + volume_blocks
+    [path] = scenario.store.glob(f"*/blocks/{first_height:016}-{end_height:016}-*")
+    backup = path.rename(network.directory / "backup")
+    # The store is absent until the scrub has joined the damage on both sides of that volume into one range.
+    staged_store = scenario.store.rename(network.directory / "staged-store")
+    scenario.start_archive(scenario.store)
 
-    def list_snapshot_heights() -> list[int]:
-        return [int(path.stem) for path in validator.directory.glob("data/snapshots/[0-9]*.snapshot")]
+    def read_damaged_count() -> int:
+        match = re.search(r"(\d+) damaged blocks", read_readiness(scenario.archive)[1].get("reason", ""))
+        return int(match[1]) if match else 0
 
-    # The archive's replay would repair the blocks above its snapshot.
-    wait_until("each snapshot is later", lambda: min(list_snapshot_heights(), default=0) > min_height)
-    validator.kill_process()
-    network.run_command(
-        "recover successor --genesis mesa-data/genesis.json --output-dir next mesa-data/validator-0/data"
-    )
-    snapshot_height = max(list_snapshot_heights())
-    network.start_node(validator, *tuning)
-    wait_until("the archive's history is sealed", lambda: read_sealed_height(store) >= snapshot_height)
-    validator.kill_process()
-    data_directory = network.directory / "next/predecessor/data"
-    for path in data_directory.glob("history/*/data"):
-        path.write_bytes(bytes(path.stat().st_size if damage == "zeroed" else 0))
-    archive.settings.append(f"successor_genesis_file = '{network.directory}/next/genesis.json'")
-    network.start_node(archive, format_store_setting(store, is_writer=False), data_directory=data_directory)
-    wait_until("the archive serves the payment", lambda: read_record(archive))
-    assert read_record(archive) == record
-    wait_until("the archive is ready", lambda: read_readiness(archive)[0] == 200)
-    assert "history repaired" in archive.read_log()
+    wait_until("the damage is detected", lambda: read_damaged_count() >= lost_height + volume_blocks)
+    staged_store.rename(scenario.store)
+    wait_until("the higher blocks are repaired", lambda: end_height in scenario.list_repaired_heights())
+    # The repair starts a pass every second.
+    if not poll_until(lambda: min(scenario.list_repaired_heights()) < first_height, 3):
+        assert scenario.read_record(scenario.archive) is None
+        # This is the manual's remedy.
+        backup.rename(path)
+        scenario.wait_for_repair()
+        raise KnownIssueError(f"no block below height {first_height} was repaired without the lost volume")
+
+
+@known_issue
+def test_known_issue_repair_of_lost_rows_repeats_its_batches(network: Network) -> None:
+    scenario = ArchiveScenario(network)
+    min_height = max(scenario.record["height"], 2 * CHECKPOINT_INTERVAL)
+    wait_until("two batches are sealed", lambda: read_sealed_height(scenario.store) >= min_height)
+    scenario.validator.kill_process()
+    short_store = shutil.copytree(scenario.store, network.directory / "short-store")
+    scenario.start_validator()
+    store_height = read_sealed_height(short_store)
+    # The damage continues above the store's end, so its highest batch has no adjacent valid row.
+    damaged_height = store_height + 10
+    scenario.seal_archive(damaged_height)
+    intact_directory = shutil.copytree(scenario.data_directory, network.directory / "intact-data")
+    with min(scenario.data_directory.glob("history/*/rows")).open("r+b") as file:
+        file.write(bytes(damaged_height * ROW_LENGTH))
+    scenario.start_archive(short_store)
+    wait_until("the lowest batch is repaired", lambda: 1 in scenario.list_repaired_heights())
+    batch_height = CHECKPOINT_INTERVAL + 1
+    if poll_until(lambda: scenario.list_repaired_heights().count(batch_height) > 1, TIMEOUT_SECONDS):
+        # This is the manual's remedy.
+        scenario.archive.kill_process()
+        source = network.create_node("archive", "source", 22, 23)
+        source.settings.append(scenario.archive.settings[-1])
+        network.start_node(source, data_directory=intact_directory)
+        scenario.archive.settings.append(f"source_addresses = ['{source.address}']")
+        scenario.start_archive(short_store)
+        scenario.wait_for_repair()
+        raise KnownIssueError(f"the batch from height {batch_height} was logged as repaired more than once")
