@@ -4,7 +4,7 @@ import { redactUrl, type AccessKey } from "./connection.js";
 import { decodeHex } from "./encoding.js";
 import { GatewayError, InputError, MesaError } from "./errors.js";
 import { Gateways } from "./gateways.js";
-import { SigningKey, signToken, verifyToken, type Signer } from "./keys.js";
+import { SigningKey, signVerifiedToken, type Signer } from "./keys.js";
 import { decodeRecord, decodeValue, decodeWallet } from "./models.js";
 import type {
   Asset,
@@ -129,24 +129,24 @@ export class Client {
       const { aud, exp } = await this.gateways.retryAttempt(this.options.retryTimeoutMs, (connection) =>
         connection.fetchChallenge(),
       );
-      const unusedToken = await this.#waitForToken(signToken(key, wallet, aud, exp));
-      if (!verifyToken(key.publicKey, unusedToken))
-        throw new InputError(`signMessage returned no valid signature of key ${key.publicKey}`);
+      const unusedToken = await this.#waitForToken(signVerifiedToken(key, wallet, aud, exp));
       this.#storeAccessKey(key, wallet, unusedToken);
     }
   }
 
-  /** With `unusedToken`, `key` is a fallback for the current signer of its public key. Without, it replaces all. */
+  /** With `unusedToken`, `key` precedes the other signers of its public key. Without, it replaces them. */
   #storeAccessKey(key: Signer, wallet: number, unusedToken?: string): void {
     const added = this.#accessKeys.find(({ signers }) => signers[0]?.publicKey === key.publicKey);
     if (added) {
       if (added.signers[0] instanceof SigningKey) return;
       const earlier = unusedToken === undefined ? [] : added.signers;
-      added.signers = [...earlier.slice(0, 1), key, ...earlier.slice(1, MAX_SIGNERS_PER_KEY - 1)];
+      const evicted = earlier.filter((signer) => signer !== added.oldestSigner)[MAX_SIGNERS_PER_KEY - 2];
+      added.signers = [key, ...earlier.filter((signer) => signer !== evicted)];
+      if (earlier.length === 0) added.oldestSigner = key;
     } else if (this.#accessKeys.length === MAX_ACCESS_KEYS) {
       throw new InputError(`the client already has ${MAX_ACCESS_KEYS} access keys, which is the maximum`);
     } else {
-      this.#accessKeys.push({ signers: [key], wallet, unusedToken });
+      this.#accessKeys.push({ signers: [key], oldestSigner: key, wallet, unusedToken });
     }
   }
 

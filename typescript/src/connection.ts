@@ -1,5 +1,5 @@
 import { GatewayError, RpcError, type ErrorObject } from "./errors.js";
-import { signToken, type Signer } from "./keys.js";
+import { signVerifiedToken, type Signer } from "./keys.js";
 import type { GenesisInfo, Response } from "./models.js";
 
 /** The length of unread notifications, in characters, at which the connection closes. */
@@ -15,6 +15,8 @@ const Socket =
 export interface AccessKey {
   /** The signers of one public key, in the order in which they are asked. It is never empty. */
   signers: Signer[];
+  /** The earliest of `signers`, which is never evicted. */
+  oldestSigner: Signer;
   readonly wallet: number;
   /** The next presentation takes this token, and does not call the signer. */
   unusedToken?: string | undefined;
@@ -42,7 +44,7 @@ async function signWithAnySigner(accessKey: AccessKey, { aud, exp }: Challenge):
     // If it never answers, the next connection asks the others first.
     accessKey.signers = [...listOthers(), signer];
     try {
-      const token = await signToken(signer, accessKey.wallet, aud, exp);
+      const token = await signVerifiedToken(signer, accessKey.wallet, aud, exp);
       if (accessKey.signers.includes(signer)) accessKey.signers = [signer, ...listOthers()];
       return token;
     } catch (error) {

@@ -71,7 +71,7 @@ export class SigningKey implements Signer {
 }
 
 /** Returns whether `publicKey` has signed `token`. */
-export function verifyToken(publicKey: string, token: string): boolean {
+function verifyToken(publicKey: string, token: string): boolean {
   const index = token.lastIndexOf(".");
   const signature = base64urlnopad.decode(token.slice(index + 1));
   return (
@@ -81,9 +81,22 @@ export function verifyToken(publicKey: string, token: string): boolean {
 }
 
 /** Returns the JSON Web Token of `docs/access.md`. */
-export async function signToken(key: Signer, wallet: number, aud: string, exp: number): Promise<string> {
+async function signToken(key: Signer, wallet: number, aud: string, exp: number): Promise<string> {
   const message = [{ alg: "EdDSA" }, { iss: key.publicKey, wallet, aud, exp }]
     .map((part) => base64urlnopad.encode(utf8ToBytes(JSON.stringify(part))))
     .join(".");
   return `${message}.${base64urlnopad.encode(await key.signMessage(utf8ToBytes(message)))}`;
+}
+
+/** Like `signToken`, but fails unless the signature is valid for `key.publicKey`. */
+export async function signVerifiedToken(
+  key: Signer,
+  wallet: number,
+  aud: string,
+  exp: number,
+): Promise<string> {
+  const token = await signToken(key, wallet, aud, exp);
+  if (!verifyToken(key.publicKey, token))
+    throw new InputError(`signMessage returned no valid signature of key ${key.publicKey}`);
+  return token;
 }

@@ -173,6 +173,38 @@ test("another signer of a key signs its token if one fails or does not answer", 
   }
 });
 
+test("a new signer is asked first, and an earlier one after invalid signatures", async (context) => {
+  const cluster = await startCluster(context);
+  const [key, client] = [await cluster.readKey("bob"), await cluster.connect(cluster.urls)];
+  let [isLocked, signatureCount] = [false, 0];
+  await Wallet.open(
+    client,
+    buildSigner(key, (message) => {
+      signatureCount++;
+      return key.signMessage(message);
+    }),
+  );
+  const otherKey = SigningKey.generate();
+  const addSigners = async () => {
+    for (let index = 0; index < 16; index++) {
+      await Wallet.open(
+        client,
+        buildSigner(key, (message) => (isLocked ? otherKey : key).signMessage(message)),
+      );
+    }
+  };
+  await addSigners();
+  // A new key makes the client present all tokens again.
+  client.addAccessKey(await cluster.readKey("alice"), 1);
+  await client.getWallet(2);
+  assert.equal(signatureCount, 1);
+  await addSigners();
+  isLocked = true;
+  client.addAccessKey(await cluster.readKey("carol"), 3);
+  assert.equal((await client.getWallet(2)).accounts[0]?.balance, INITIAL_BALANCE);
+  assert.equal(signatureCount, 2);
+});
+
 test("an unanswered token request is repeated, and ends when the client closes", async (context) => {
   const cluster = await startCluster(context);
   const key = await cluster.readKey("bob");
