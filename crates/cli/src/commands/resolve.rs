@@ -247,7 +247,8 @@ pub fn run_command(
             directory.check_idle(wallet.get_id(), &journals, id)?;
             // An interrupted payout has not removed the journals of the transfers that its rows repeat.
             for payout in journals.iter().map(Journal::get_state) {
-                if id.is_none() && payout.payout_id.is_some() && directory.chain_id == state.chain_id {
+                let is_selected = id.is_none_or(|id| payout.list_unresolved().iter().any(|row| row.id == id));
+                if is_selected && payout.payout_id.is_some() && directory.chain_id == state.chain_id {
                     directory.remove_repeated(sender.get_client(), wallet.get_id(), payout, None).await;
                 }
             }
@@ -315,13 +316,15 @@ pub fn run_command(
                             .await
                             .with_context(describe_risk)?
                     {
-                        errors.push(anyhow!(
-                            "transaction {} had no effect; do not pay again, and go by the result of payout {payout_id}, \
+                        // This must be printed before the journal is removed.
+                        print_diagnostic(format_args!(
+                            "Transaction {} had no effect; do not pay again, and go by the result of payout {payout_id}, \
                              which has an equal row",
                             report.id
                         ));
+                        errors.push(anyhow!("payout {payout_id} repeats transaction {}", report.id));
+                        repeated_journals.push((journal, report.status == "failed"));
                         reports.truncate(first_index);
-                        repeated_journals.push(journal);
                         continue;
                     }
                 }
@@ -349,8 +352,13 @@ pub fn run_command(
                 }
             }
         }
-        // Only `mesa resolve ID` reopens these, so they do not fail each later `mesa resolve`.
-        repeated_journals.into_iter().for_each(|journal| journal.mark_unproven(state));
+        for (journal, has_failed) in repeated_journals {
+            match has_failed {
+                // Without the journal, `mesa resolve ID` would report the receipt, which permits paying again.
+                true => journal.mark_unproven(state),
+                false => journal.mark_reported(state),
+            }
+        }
         if resolved_journals.is_empty() && reports.is_empty() && !errors.is_empty() {
             return report_errors(errors);
         }

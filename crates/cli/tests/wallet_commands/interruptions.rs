@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use mesa_types::{AccountId, Instruction, Reference};
 use serde_json::{Value, json};
 
+use crate::payout_rows::interrupt_payout;
 use crate::proxy::{Alteration, Faults, Proxy};
 use crate::shell::Shell;
 
@@ -23,6 +24,18 @@ pub fn interrupt_command(shell: &Shell, arguments: &str) -> String {
     child.kill().unwrap();
     child.wait().unwrap();
     line.strip_prefix("Submitting transaction ").expect(&line).to_owned()
+}
+
+/// Starts a proxy that reports the receipt of every nonce as pruned.
+pub fn start_pruned_proxy(shell: &Shell) -> Proxy {
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    let report_pruned_history: Alteration = |response| {
+        response.as_object_mut().unwrap().remove("result");
+        response["error"] = json!(mesa_api::RpcError::new(mesa_api::ErrorCode::HistoryUnavailable, "pruned"));
+    };
+    let response_alteration = Some(("getTransactionByNonce", report_pruned_history));
+    proxy.set_faults(Faults { response_alteration, ..Faults::default() });
+    proxy
 }
 
 #[test]
@@ -59,13 +72,7 @@ fn interrupted_transfer_blocks_its_repetition_until_it_is_resolved() {
 fn interrupted_capture_blocks_its_repetition_after_its_hold_is_pruned() {
     let shell = Shell::start(1);
     shell.run_text("hold place --key alice --to bob --amount 100 --reference HOTEL --expires-in 1h");
-    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
-    let report_pruned_history: Alteration = |response| {
-        response.as_object_mut().unwrap().remove("result");
-        response["error"] = json!(mesa_api::RpcError::new(mesa_api::ErrorCode::HistoryUnavailable, "pruned"));
-    };
-    let response_alteration = Some(("getTransactionByNonce", report_pruned_history));
-    proxy.set_faults(Faults { response_alteration, ..Faults::default() });
+    let proxy = start_pruned_proxy(&shell);
     for option in ["--keep-remainder", ""] {
         let capture = format!("hold capture --key bob --from alice --id 0 --amount 40 {option}");
         interrupt_command(&shell, &capture);
@@ -568,7 +575,7 @@ fn refused_transfer_resolves_as_its_repetition() {
 }
 
 /// Lets a validator refuse a transfer of a new wallet, funds that wallet, and returns the command that cancels it.
-fn refuse_transfer(shell: &Shell) -> String {
+pub fn refuse_transfer(shell: &Shell) -> String {
     shell.run_text("keygen dave.json");
     shell.run_text("wallet open --key alice --new-key dave.json");
     let transfer = "transfer --key dave.json --to bob --amount 5 --reference INV-1 --output json";
@@ -601,9 +608,8 @@ fn refused_transfer_names_the_payout_whose_equal_row_has_a_later_nonce() {
     shell.run_text("transfer --key dave.json --to carol --amount 1 --state-dir other");
     shell.write_file("rows.csv", "wallet,amount,asset,reference\n2,5,USD,INV-1\n");
     shell.run_text("payout rows.csv --key dave.json --id wages");
-    for _ in 0..2 {
-        shell.assert_failure(&resolve, "do not pay again, and go by the result of payout wages");
-    }
+    shell.assert_failure(&resolve, "do not pay again, and go by the result of payout wages");
+    shell.assert_failure(&resolve, "has no record in the state directory");
     assert_eq!(shell.run_json("resolve --key dave.json"), json!([]));
 }
 
@@ -627,25 +633,25 @@ fn refused_transfer_resolves_as_the_equal_row_of_an_interrupted_payout() {
 
 #[test]
 fn reopened_transfer_names_the_payout_with_its_equal_row() {
+    assert_reopened_transfer_names_the_payout(true);
+    assert_reopened_transfer_names_the_payout(false);
+}
+
+fn assert_reopened_transfer_names_the_payout(is_resolved_by_id: bool) {
     let shell = Shell::start(1);
     let resolve = refuse_transfer(&shell);
     shell.write_file("rows.csv", "wallet,amount,asset,reference\n2,5,USD,INV-1\n");
     shell.run_text("transfer --key dave.json --to carol --amount 1 --state-dir other");
     shell.run_text("payout rows.csv --key dave.json --id wages");
-    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
-    let report_pruned_history: Alteration = |response| {
-        response.as_object_mut().unwrap().remove("result");
-        response["error"] = json!(mesa_api::RpcError::new(mesa_api::ErrorCode::HistoryUnavailable, "pruned"));
-    };
-    let response_alteration = Some(("getTransactionByNonce", report_pruned_history));
-    proxy.set_faults(Faults { response_alteration, ..Faults::default() });
+    let proxy = start_pruned_proxy(&shell);
     let transfer =
         format!("transfer --key dave.json --to bob --amount 5 --reference INV-1 --rpc {}", proxy.address);
-    for command in [&*resolve, "resolve --key dave.json"] {
-        shell.assert_failure(&transfer, "could pay twice");
-        shell.assert_failure(command, "do not pay again, and go by the result of payout wages");
-        assert_eq!(shell.run_json("resolve --key dave.json"), json!([]));
-    }
+    let command = if is_resolved_by_id { &resolve } else { "resolve --key dave.json" };
+    shell.assert_failure(&transfer, "could pay twice");
+    shell.assert_failure(command, "do not pay again, and go by the result of payout wages");
+    assert_eq!(shell.run_json("resolve --key dave.json"), json!([]));
+    // The transfer is resolved, so an equal one needs no history.
+    shell.run_text(&transfer);
 }
 
 #[test]
@@ -653,18 +659,11 @@ fn refused_transfer_is_cancelled_and_names_the_payout_whose_equal_row_is_in_flig
     let shell = Shell::start(1);
     let resolve = refuse_transfer(&shell);
     shell.write_file("rows.csv", "wallet,amount,asset,reference\n2,5,USD,INV-1\n");
-    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
-    proxy.set_faults(Faults { dropped_method: Some("submitAndWait"), ..Faults::default() });
     let payout = "payout rows.csv --key dave.json --id wages";
-    let mut child = shell.build_command(&format!("{payout} --rpc {}", proxy.address)).spawn().unwrap();
-    while proxy.list_parameters("submitAndWait").is_empty() {
-        assert_eq!(child.try_wait().unwrap(), None);
-    }
-    child.kill().unwrap();
-    child.wait().unwrap();
-    for command in [resolve.trim_end_matches(" --cancel"), &resolve] {
-        shell.assert_failure(command, "do not pay again, and go by the result of payout wages");
-    }
+    interrupt_payout(&shell, payout);
+    let expected = "do not pay again, and go by the result of payout wages";
+    shell.assert_failure(resolve.trim_end_matches(" --cancel"), expected);
+    shell.assert_failure(&resolve, "has no record in the state directory");
     assert_eq!(shell.read_balance("bob", "USD"), "1000000.00");
     shell.run_text(payout);
     assert_eq!(shell.read_balance("bob", "USD"), "1000005.00");

@@ -14,6 +14,7 @@ mod holds;
 mod interruptions;
 mod later_versions;
 mod payees;
+mod payout_rows;
 mod payouts;
 mod postings;
 mod private_nodes;

@@ -2,7 +2,7 @@
 
 use anyhow::Context;
 use mesa_client::{Client, SignedTransaction};
-use mesa_types::{ChainId, Transaction, TransactionId, WalletId};
+use mesa_types::{ChainId, Instruction, Transaction, TransactionId, WalletId};
 
 use super::{
     Attempt, ENDED_EXTENSION, FinalOutcome, Journal, PENDING_EXTENSION, StateDirectory, UNPROVEN_EXTENSION,
@@ -28,12 +28,19 @@ impl StateDirectory {
     ) -> anyhow::Result<Vec<EqualRow>> {
         let (envelope, instruction) =
             (transaction.envelope, Transaction::decode(&transaction.bytes)?.body.instruction);
+        if !matches!(instruction, Instruction::Transfer { .. }) {
+            return Ok(Vec::new());
+        }
         let directories = self.predecessors.iter().rev().chain([self]);
         let directories = Vec::from_iter(directories.skip_while(|directory| directory.chain_id != chain_id));
         let (_lock, mut rows) = (self.lock_names()?, Vec::new());
         for directory in &directories {
             for extension in [PENDING_EXTENSION, ENDED_EXTENSION] {
-                for (_, payout) in directory.read_journals(&format!("{}.", envelope.wallet), extension)? {
+                let payouts = directory.read_journals(&format!("{}.", envelope.wallet), extension).context(
+                    "cannot compare the transfer with payouts; a damaged .ended file can be moved away \
+                     once you have checked that its payout's result has no equal row",
+                )?;
+                for (_, payout) in payouts {
                     let Some(payout_id) = &payout.payout_id else { continue };
                     for (attempt, _) in payout.list_instructions(|_, row| *row == instruction)? {
                         let row_chain_id = attempt.earlier_chain_id.unwrap_or(directory.chain_id);
