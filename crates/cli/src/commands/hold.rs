@@ -117,7 +117,7 @@ async fn list_holds<'a>(
 ) -> anyhow::Result<Vec<ResolvedHold<'a>>> {
     let mut resolved = Vec::new();
     for account in client.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await?.value.accounts {
-        let (holds, slot) = read_account_holds(client, account.id, ReadOptions::CONFIRMED).await?;
+        let (holds, _, slot) = read_account_holds(client, account.id, ReadOptions::CONFIRMED).await?;
         let accounts =
             read_accounts(client, holds.iter().flat_map(|hold| [hold.from, hold.to]), slot).await?;
         let asset = catalog.get_asset(account.asset)?;

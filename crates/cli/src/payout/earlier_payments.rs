@@ -586,7 +586,7 @@ impl<'a> Search<'a> {
         let mut listed_captures = captured_amounts.clone();
         for account in accounts {
             // Before the balance, so that a hold that is captured meanwhile is in the history.
-            let (mut holds, slot) = read_account_holds(client, account, self.options).await?;
+            let (mut holds, page_slots, slot) = read_account_holds(client, account, self.options).await?;
             let latest = client.get_verified_balance(account, self.options.with_min_slot(slot)).await?;
             let held_amount = latest.value.held;
             holds.retain(|hold| hold.from == account && held_amount > 0);
@@ -614,7 +614,8 @@ impl<'a> Search<'a> {
                     if let Some((hold_id, recipient)) = hold_id.zip(other_account) {
                         let total = captured_amounts.entry(hold_id).or_default();
                         *total = total.saturating_add(amount);
-                        listed_captures.extend((record.slot <= slot).then_some((hold_id, *total)));
+                        let is_listed = record.slot <= *page_slots.get(&hold_id).unwrap_or(&slot);
+                        listed_captures.extend(is_listed.then_some((hold_id, *total)));
                         payments.extend(self.find_inherited_id_hold(hold_id));
                         if let Some(row) = rows.get(&(recipient, *total)).filter(|_| *total > amount) {
                             let payment = self.build_capture(record, row, hold_id, verifies_records).await?;

@@ -227,19 +227,23 @@ pub fn describe_missing_account(wallet: WalletId, asset: &AssetInfo) -> String {
     )
 }
 
-/// Returns the holds from and to `account`, and the slot of the last page.
+/// Returns the holds from and to `account`, the slot of each outgoing one's page by its id, and the highest slot.
 pub async fn read_account_holds(
     client: &Client,
     account: AccountId,
     options: ReadOptions,
-) -> anyhow::Result<(Vec<HoldInfo>, Slot)> {
-    let (mut holds, mut cursor) = (Vec::new(), None);
+) -> anyhow::Result<(Vec<HoldInfo>, HashMap<u64, Slot>, Slot)> {
+    let (mut holds, mut page_slots, mut max_slot, mut cursor) =
+        (Vec::new(), HashMap::new(), Slot::GENESIS, None);
     loop {
         let response = client.read(&GetHolds { account, cursor }, options).await?;
+        let outgoing_holds = response.value.items.iter().filter(|hold| hold.from == account);
+        page_slots.extend(outgoing_holds.map(|hold| (hold.hold_id, response.context.slot)));
+        max_slot = max_slot.max(response.context.slot);
         holds.extend(response.value.items);
         cursor = response.value.next_cursor;
         if cursor.is_none() {
-            return Ok((holds, response.context.slot));
+            return Ok((holds, page_slots, max_slot));
         }
     }
 }

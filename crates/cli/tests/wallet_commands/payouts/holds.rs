@@ -1,12 +1,13 @@
 //! A hold matches a row by its id and by each amount that it has had.
 
+use std::collections::BTreeMap;
 use std::process::Command;
 use std::sync::Mutex;
 
 use serde_json::Value;
 
 use super::write_list;
-use crate::proxy::Proxy;
+use crate::proxy::{Faults, IDENTITIES, Proxy};
 use crate::shell::Shell;
 
 const PAY: &str = "payout pay.csv --key alice";
@@ -68,4 +69,72 @@ fn partial_capture_during_the_search_hides_no_hold() {
     proxy.alter_values("getHolds", run_capture);
     shell.assert_failure(&format!("{PAY} --trust-node --rpc {}", proxy.address), "line 2: held for capture");
     assert_eq!(shell.read_balance("bob", "EUR"), "1000040.00");
+}
+
+#[test]
+fn partial_capture_between_pages_of_holds_is_counted_once() {
+    /// The capture, and the cursor that follows the only hold.
+    static PAGE_END: Mutex<Option<(Command, String)>> = Mutex::new(None);
+    let shell = Shell::start(1);
+    place_hold(&shell, 85, "hotel");
+    shell.run_text("hold extend --key alice --to bob --id 0 --add 15");
+    write_list(&shell, "pay.csv", &["2,100,EUR,hotel"]);
+    let capture = "hold capture --key bob --from alice --id 0 --amount 10 --keep-remainder";
+    shell.run_text(capture);
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    let cursor = format!("0:4:{}", IDENTITIES.lock().unwrap()[&proxy.address].0);
+    *PAGE_END.lock().unwrap() = Some((shell.build_command(capture), cursor));
+    let split_list = |page: &mut Value| {
+        if let Some((mut command, cursor)) = PAGE_END.lock().unwrap().take() {
+            page["nextCursor"] = cursor.into();
+            command.output().unwrap();
+        }
+    };
+    proxy.alter_values("getHolds", split_list);
+    shell.assert_failure(&format!("{PAY} --trust-node --rpc {}", proxy.address), "line 2: held for capture");
+    assert!(proxy.list_parameters("getHolds")[1]["cursor"].is_string());
+    assert_eq!(shell.read_balance("bob", "EUR"), "1000020.00");
+}
+
+/// Runs a payout of 100 EUR, and the command `arguments` before its first submission. Returns whether the payout succeeds.
+fn run_payout_beside_command(shell: &Shell, arguments: &str) -> bool {
+    /// By the address of the validator.
+    static COMMANDS: Mutex<BTreeMap<String, Command>> = Mutex::new(BTreeMap::new());
+    let run_command = |address: &str, request: &mut Value| {
+        if request["method"] == "submitAndWait" {
+            let mut command = COMMANDS.lock().unwrap().remove(address)?;
+            command.output().unwrap();
+        }
+        None
+    };
+    let address = shell.cluster.get_rpc_address(0);
+    let proxy = Proxy::start(&address, None);
+    COMMANDS.lock().unwrap().insert(address, shell.build_command(&format!("{arguments} --state-dir other")));
+    proxy.set_faults(Faults { intercept_request: Some(run_command), ..Faults::default() });
+    write_list(shell, "pay.csv", &["2,100,EUR,hotel"]);
+    let mut payout = shell.build_command(&format!("{PAY} --trust-node --rpc {}", proxy.address));
+    payout.output().unwrap().status.success()
+}
+
+#[test]
+#[should_panic(expected = "the row of the extended hold is paid twice")]
+fn known_issue_payout_ignores_a_hold_extended_during_its_run() {
+    let shell = Shell::start(1);
+    place_hold(&shell, 85, "hotel");
+    let is_success = run_payout_beside_command(&shell, "hold extend --key alice --to bob --id 0 --add 15");
+    shell.run_text("hold capture --key bob --from alice --id 0 --amount 100");
+    let is_paid_twice = shell.read_balance("bob", "EUR") == "1000200.00";
+    assert!(!(is_success && is_paid_twice), "the row of the extended hold is paid twice");
+}
+
+#[test]
+#[should_panic(expected = "the sum of the captures is not reported")]
+fn known_issue_payout_ignores_captures_summed_across_its_start() {
+    let shell = Shell::start(1);
+    place_hold(&shell, 150, "hotel");
+    shell.run_text("hold capture --key bob --from alice --id 0 --amount 60 --keep-remainder");
+    let is_success =
+        run_payout_beside_command(&shell, "hold capture --key bob --from alice --id 0 --amount 40");
+    let is_paid_twice = shell.read_balance("bob", "EUR") == "1000200.00";
+    assert!(!(is_success && is_paid_twice), "the sum of the captures is not reported");
 }
