@@ -55,8 +55,10 @@ The search now reads the lowest and the highest 8,192 rows above the log, on eve
 
 **Cause.** Only a start searched the rows. The recovery reads a source without opening it.
 
-**Fix.** The recovery runs the same search, for a row above the last segment's `prior_height` whose proposal lies beyond the log's last record and its watermark. Such a log counts as truncated by any number of blocks.
+**Fix.** The recovery runs the same search, for a row above the log's highest height whose proposal lies beyond the log's last record and its watermark. Such a log counts as truncated by any number of blocks.
 
 **Cost.** Up to 16,384 more rows are read per source.
 
 **Test.** `a_recovery_detects_a_log_that_ends_below_its_history_without_a_start`.
+
+**A regression of that fix,** found by a model tester of it: the search began at the last segment's `prior_height`. Release 0.4.0 replaces a deleted log by one in which that is 0, so the old log's rows made a recovery refuse such an archive. The test is `rows_of_a_replaced_log_do_not_make_the_new_one_truncated`.

@@ -144,7 +144,7 @@ impl Scanner<'_> {
             SalvagedItem::ChainId(actual) => {
                 ensure!(actual == index.chain_id, "it belongs to chain {actual}, expected {}", index.chain_id)
             }
-            SalvagedItem::Proposal { bytes, end } => self.add_proposal_bytes(bytes, end)?,
+            SalvagedItem::Proposal { bytes, end, .. } => self.add_proposal_bytes(bytes, end)?,
             SalvagedItem::Owner(validator) => self.source.owner = Some(validator),
             SalvagedItem::TruncatedLog { max_block_count } => {
                 self.source.incompleteness = Some("its last synced records are unreadable".into());

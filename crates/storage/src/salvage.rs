@@ -41,7 +41,7 @@ pub enum SalvagedItem<'a> {
     /// The chain that the header of a log segment names.
     ChainId(ChainId),
     /// The bytes of a logged proposal and, unless its segment is compacted, the file and the offset at which they end.
-    Proposal { bytes: Bytes, end: Option<(&'a Path, u64)> },
+    Proposal { height: u64, bytes: Bytes, end: Option<(&'a Path, u64)> },
     /// A logged signer state, or an archive's marker. Later ones follow earlier ones.
     SafetyState(Bytes),
     /// The validator that owns the log.

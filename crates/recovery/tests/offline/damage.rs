@@ -218,6 +218,18 @@ fn a_recovery_detects_a_log_that_ends_below_its_history_without_a_start() {
     }
 }
 
+/// Release 0.4.0 replaces a lost log by one whose `prior_height` is 0, and keeps the rows that refer to the former.
+#[test]
+fn rows_of_a_replaced_log_do_not_make_the_new_one_truncated() {
+    let network = Network::new(4);
+    let chain = network.extend_chain(&[], 20);
+    let [source, replacement] = [0, 17].map(|start| network.write_source(&chain[start..]));
+    drop(network.write_history(&source, &chain[..17]));
+    std::fs::remove_dir_all(source.join("log")).unwrap();
+    std::fs::rename(replacement.join("log"), source.join("log")).unwrap();
+    network.assert_recovers(&[&source, &network.write_source(&chain[..17])], &chain);
+}
+
 #[test]
 fn a_start_detects_a_log_that_ends_below_its_history() {
     for fault in ["no segment", "no end", "older copy"] {

@@ -38,7 +38,14 @@ pub(crate) fn salvage_log<E: From<StorageError>>(
     let file_names = skip_damage(list_names(log_path))?.unwrap_or_default();
     let owners = Vec::from_iter(file_names.iter().filter_map(|name| DirectoryOwner::parse_validator(name)));
     let (mut end, mut later_end) = (Watermark::default(), None);
+    let mut max_height = names.last().map_or(0, |name| name.prior_height);
     for name in &names[first_index..] {
+        let visit = &mut |item: SalvagedItem<'_>| {
+            if let SalvagedItem::Proposal { height, .. } = item {
+                max_height = max_height.max(height);
+            }
+            visit(item)
+        };
         let (path, compacted_path) = (name.get_path(log_path), name.get_compacted_path(log_path));
         if let Some(segment) = skip_damage(CompactedSegment::open(&compacted_path, *name))? {
             visit(SalvagedItem::ChainId(segment.index.header.chain_id))?;
@@ -73,8 +80,8 @@ pub(crate) fn salvage_log<E: From<StorageError>>(
     let is_lost = |RecordLocation { segment, offset, .. }| {
         Some(Watermark { sequence: segment.sequence, length: offset }) >= known_end
     };
-    if let Some(name) = names.last()
-        && skip_damage(find_logged_row_above(data_path, name.prior_height, is_lost))?.flatten().is_some()
+    if !names.is_empty()
+        && skip_damage(find_logged_row_above(data_path, max_height, is_lost))?.flatten().is_some()
     {
         visit(SalvagedItem::TruncatedLog { max_block_count: u64::MAX })?;
     }
@@ -161,7 +168,7 @@ fn visit_record<E>(record: DecodedRecord, end: Option<(&Path, u64)>, visit: Visi
         }
         DecodedRecord::Safety(StoredSafetyState::Genesis) => return Ok(()),
         DecodedRecord::Chain(record) => match *record {
-            LogRecord::Proposal { bytes, .. } => SalvagedItem::Proposal { bytes, end },
+            LogRecord::Proposal { height, bytes, .. } => SalvagedItem::Proposal { height, bytes, end },
             LogRecord::Confirmation { confirmation, .. } => SalvagedItem::Confirmation(confirmation),
             _ => return Ok(()),
         },
