@@ -14,6 +14,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Five sites on real machines](five-sites-on-real-machines.md)
 - [The final check in five sites](final-check-five-sites.md)
 - [The final check on one machine](final-check-local.md)
+- [The history check of 0.5.0](history-check-of-0.5.0.md)
 - [Measuring small changes on noisy machines](randomized-switches.md)
 - [One gateway's capacity](gateway-capacity.md)
 - [The load generator](load-generator.md)

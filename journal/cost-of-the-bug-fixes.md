@@ -54,4 +54,20 @@ Commits 5375cf57 and 149f3165 ran the same commands, alternately, three times ea
 
 The host delayed the first run of 149f3165 and the last of 5375cf57. The queue's p99 is probably that of its start: the first transaction goes out alone, and its 330 ms are 4% of a run of 8 s. No run had a warm-up.
 
+## With the masked state
+
+Commits 5375cf57 and a2543043 ran the same commands, alternately, three times each. Every benchmark exited with 0.
+
+| | 5375cf57 | a2543043 |
+| --- | --- | --- |
+| Confirmation p99, ms | 24.8, 26.9, 104.3 | 26.0, 26.2, 38.9 |
+| Finalization p99, ms | 349, 355, 518 | 353, 354, 385 |
+| A payout to 100,000 payees, s | 2.1, 2.4, 2.5 | 6.4, 6.3, 7.0 |
+| The p50 that the queue adds with PostgreSQL, ms | 9, 10, 12 | 17, 21, 17 |
+| Its added p99 | 11, 14, 28 | 290, 321, 290 |
+| The same p50 with SQLite | 12, 12, 19 | 20, 37, 19 |
+| Its added p99 | 20, 23, 52 | 270, 330, 281 |
+
+The host delayed the last run of each. The second tree of markets shows no cost in the p99, and the CPU time per transaction was not recorded.
+
 Not measured: private nodes, the history store's read-back, and its worker process.

@@ -9,7 +9,7 @@
 **Fix.** From rules version 6, a client that is no participant gets the proof of a masked state, whose account root is zero and which has no holds, seats, orders or order sequences. Its `getBlock` has the hash of that state. Clients only check the proof's paths, and compare its hash with other validators' `stateHash`, so those of 0.4.0 need no change.
 A confirming validator is asked about another node's height, and only the executor has the wallets' root. So the executor keeps a second tree of masked markets, and the masked commitments of its last 16,384 distinct states by `state_hash`. No rule and no stored format changes.
 
-**Cost.** About 5 MB per node, and a second Merkle path for each changed market, which was not measured. Older blocks show such a client a zero `stateHash`. A chain keeps the leak until it approves version 6.
+**Cost.** An estimated 5 MB per node, and a second Merkle path for each changed market, which [does not show in the p99](../cost-of-the-bug-fixes.md#with-the-masked-state). Older blocks show such a client a zero `stateHash`. A chain keeps the leak until it approves version 6.
 
 **The first fix broke the upgrade.** It masked under every rules version, so a validator of 0.4.0 and a later one contradicted each other. A model tester found that a client with one of each could not pay, nor one with all of six unequal stakes. `state_is_masked_from_the_first_block_of_rules_version_6` shows the correction.
 

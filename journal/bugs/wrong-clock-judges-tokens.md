@@ -17,6 +17,8 @@ After a quorum has dated a block less far ahead, tokens that expire before that 
 **A step of the clock during a stall** is now noticed without a block. The node notes its system clock whenever that agrees with a confirmed block, and continues it with the monotonic clock. If the two then differ by over 5 s, that time is a further bound. It is no replacement for the system clock, because the monotonic clock stops while the machine is suspended. The tests are `step_of_the_system_clock_after_the_last_block_widens_the_bounds` and `test_stalled_node_notices_a_step_of_its_clock`.
 Noting the clock at the start too would pass the expected failure below, and was rejected: a sealed archive that boots with a wrong clock would stay wrong after the clock's correction, until its restart.
 
+**Open: a step back by over 12 hours,** found by a model tester with the history check. Both further bounds are then dropped, so expired tokens work for 2 s, or throughout a stall. Limiting only the challenges' `exp` to those 12 hours might fix it, and was not tried. The expected failure is `known_issue_clock_that_steps_back_by_13_hours_revives_tokens`.
+
 **Without any block that agreed with the clock, no fix exists.** Take a node that has no peer, and a token that expires at time T. In one run the time is T − 1 h, and the clock is 2 h ahead. In another the time is T + 1 h, and the clock is right. The disk, the clock and the request are equal, but the token is valid in only one, so the node is wrong in one. A clock that is behind gives the same pair. The last block's time is only a lower bound, which both runs satisfy. Answering `catching_up` whenever the verdict depends on the clock would leave a sealed archive with no token that it accepts. A stalled validator that still has peers could ask for their clocks, which was not built.
 
 **Cost.** After its start, a node trusts its clock until a block agrees with it or it has confirmed blocks for 2 s. A sealed archive always does.

@@ -130,6 +130,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the later bound precedes the last block")]
+    fn known_issue_clock_that_steps_back_by_13_hours_revives_tokens() {
+        let (clock, block_time) = (TokenClock::default(), read_token_clock());
+        clock.record_block_time(block_time * 1000);
+        let later_bound = clock.compute_bounds(block_time - 13 * 3600).1;
+        assert!(later_bound + 1 >= block_time, "the later bound precedes the last block");
+    }
+
+    #[test]
     fn only_a_steady_offset_counts_and_it_ends_with_the_first_agreeing_block() {
         let (clock, start) = (TokenClock::default(), Instant::now());
         let record_offsets = |first_second: u64, offsets_ms: &[i64]| {
