@@ -62,3 +62,5 @@ The search now reads the lowest and the highest 8,192 rows above the log, on eve
 **Test.** `a_recovery_detects_a_log_that_ends_below_its_history_without_a_start`.
 
 **A regression of that fix,** found by a model tester of it: the search began at the last segment's `prior_height`. Release 0.4.0 replaces a deleted log by one in which that is 0, so the old log's rows made a recovery refuse such an archive. The test is `rows_of_a_replaced_log_do_not_make_the_new_one_truncated`.
+
+**Not covered,** by a model tester's reading: an abandoned proposal at a greater height hides a lost end below that height from both searches.

@@ -5,5 +5,5 @@
 - **Cause.** The new signer was asked second, and an invalid signature counted as success.
 - **Fix.** The new signer is asked first, and every token's signature is verified. The oldest signer is never evicted, so that short-lived signers cannot displace it.
 - **Failed attempt.** Keeping the signer of the last presented token instead. A short-lived one took that role at a renewal, and the first wallet lost its signer.
-- **Cost.** One signature check per token. If the newest signer stops answering, the earlier wallet's calls wait for one token timeout, and can fail once. Any signer but the oldest can be evicted by 15 later ones.
+- **Cost.** One signature check per token. If the newest signer stops answering, the earlier wallet's calls wait for one token timeout, and can fail once. Any signer but the oldest can be evicted by 15 later ones, or [while it signs](typescript-evicts-the-signing-signer.md).
 - **Test.** `a new signer is asked first, and an earlier one after invalid signatures`, which fails without the fix.

@@ -235,3 +235,37 @@ test("an unanswered token request is repeated, and ends when the client closes",
     OutcomeUnknownError,
   );
 });
+
+test("known_issue_new_signer_evicts_the_one_that_is_signing", async (context) => {
+  const cluster = await startCluster(context);
+  const [key, client] = [await cluster.readKey("bob"), await cluster.connect(cluster.urls)];
+  let isLocked = false;
+  const buildLockableSigner = (onSignature?: () => void) =>
+    buildSigner(key, (message) => {
+      if (isLocked) throw new Error("the signer is locked");
+      onSignature?.();
+      return key.signMessage(message);
+    });
+  for (let index = 0; index < 15; index++) await Wallet.open(client, buildLockableSigner());
+  let signatureCount = 0;
+  let opening: Promise<Wallet> | undefined;
+  const workingSigner = buildSigner(key, async (message) => {
+    if (++signatureCount === 2) {
+      // The client adds the 17th signer in the task in which that signs.
+      await new Promise((resolve) => {
+        opening = Wallet.open(
+          client,
+          buildLockableSigner(() => setTimeout(resolve)),
+        );
+      });
+    }
+    return key.signMessage(message);
+  });
+  await Wallet.open(client, workingSigner);
+  client.addAccessKey(await cluster.readKey("alice"), 1);
+  await client.getWallet(2);
+  assert.ok(await opening);
+  isLocked = true;
+  client.addAccessKey(await cluster.readKey("carol"), 3);
+  await assert.rejects(client.getWallet(2), /the signer is locked/, "the bug is gone");
+});

@@ -97,20 +97,25 @@ fn known_issue_resolve_ignores_an_unsigned_row() {
     assert!(!text.contains("will never apply"), "resolve permits a payment that the payout then makes");
 }
 
-#[test]
-#[should_panic(expected = "a resolved transfer blocks an equal one")]
-fn known_issue_failed_transfer_that_a_payout_repeats_blocks_an_equal_one() {
-    let shell = Shell::start(1);
+/// Kills a transfer of a new wallet, which executes and fails. Then funds that wallet, and returns the transfer's id.
+fn interrupt_failed_transfer(shell: &Shell) -> String {
     shell.run_text("keygen dave.json");
     shell.run_text("wallet open --key alice --new-key dave.json");
     shell.run_text("transfer --key alice --to dave.json --amount 1");
-    let transfer = TRANSFER.replace("alice", "dave.json");
-    let id = interrupt_command(&shell, &transfer);
-    // The transfer executes and fails, but the state directory does not record that.
+    let id = interrupt_command(shell, &TRANSFER.replace("alice", "dave.json"));
+    // The state directory does not record the failure.
     let mut copy = std::process::Command::new("cp");
     assert!(copy.args(["-r", "state", "copy"]).current_dir(&shell.directory).status().unwrap().success());
     assert_eq!(shell.run_json("resolve --key dave.json --state-dir copy")[0]["status"], "failed");
     shell.run_text("transfer --key alice --to dave.json --amount 20");
+    id
+}
+
+#[test]
+#[should_panic(expected = "a resolved transfer blocks an equal one")]
+fn known_issue_failed_transfer_that_a_payout_repeats_blocks_an_equal_one() {
+    let shell = Shell::start(1);
+    let (id, transfer) = (interrupt_failed_transfer(&shell), TRANSFER.replace("alice", "dave.json"));
     write_rows(&shell, 0);
     let payout = "payout rows.csv --key dave.json --id wages";
     interrupt_payout(&shell, payout);
@@ -123,4 +128,29 @@ fn known_issue_failed_transfer_that_a_payout_repeats_blocks_an_equal_one() {
     let output = shell.build_command(&format!("{transfer} --rpc {}", proxy.address)).output().unwrap();
     let message = String::from_utf8(output.stderr).unwrap();
     assert!(!message.contains("could pay twice"), "a resolved transfer blocks an equal one");
+}
+
+#[test]
+#[should_panic(expected = "resolve permits a payment that the payout has made")]
+fn known_issue_resolve_of_a_failed_transfer_ignores_a_complete_payout() {
+    let shell = Shell::start(1);
+    let id = interrupt_failed_transfer(&shell);
+    write_rows(&shell, 0);
+    shell.run_text("payout rows.csv --key dave.json");
+    assert_eq!(shell.read_balance("bob", "USD"), "1000005.00");
+    let output = shell.build_command(&format!("resolve {id} --key dave.json --cancel")).output().unwrap();
+    let text = String::from_utf8(output.stdout).unwrap();
+    assert!(!text.contains("will never apply"), "resolve permits a payment that the payout has made");
+}
+
+#[test]
+#[should_panic(expected = "resolve permits one payment twice")]
+fn known_issue_cancelled_row_and_its_refused_transfer_are_both_reported() {
+    let shell = Shell::start(1);
+    let resolve = refuse_transfer(&shell);
+    write_rows(&shell, 0);
+    interrupt_payout(&shell, "payout rows.csv --key dave.json");
+    assert!(shell.run_text("resolve --key dave.json --cancel").contains("will never apply"));
+    let text = String::from_utf8(shell.build_command(&resolve).output().unwrap().stdout).unwrap();
+    assert!(!text.contains("will never apply"), "resolve permits one payment twice");
 }
