@@ -25,7 +25,7 @@ A new dispatcher now checks the nonces from the checkpoint on first, if an open 
 No check closes these while a worker has several transactions in flight, or signs past a busy payer. Take two histories. In one, the holder's own transaction or another payer's consumes the nonce N. In the other, the holder is paused, a second worker pays an id with N, and the store is restored.
 The holder's memory and its store are equal in both. Only its clock and a node's answer can differ, and the two faults remove those. Its transaction with N + 1 executes in both, because the ledger does not tie a transaction to the one before it.
 
-One design closes them: a single transaction at a time, stored only after every lower nonce is proven. It was tried in Python, by sending every round as a barrier. The replayed nonce then caused no second payment. But 100 settlements took 15.3 s instead of 0.46 s (one run each, one validator, a loaded host), and `test_payment_executes_beside_a_busy_payer` failed, because no payment executes beside such a payer. So it was not kept. Step 1 would still be needed, because a paused worker can also send a transaction that the restored store lacks, and [no check sees a pending one](restored-queue-store.md). `test_known_issue_replayed_nonce_hides_a_restore_from_a_paused_worker` is expected to fail.
+One design closes them: a single transaction at a time, stored only after every lower nonce is proven. It was tried in Python, by sending every round as a barrier. The replayed nonce then caused no second payment. But 100 settlements took 15.3 s instead of 0.46 s (one run each, one validator, a loaded host), and no payment executed beside a busy payer. So it was not kept. Step 1 would still be needed, because a paused worker can also send a transaction that the restored store lacks, and [no check sees a pending one](restored-queue-store.md). `test_known_issue_replayed_nonce_hides_a_restore_from_a_paused_worker` is expected to fail.
 
 **Cost.** A lapse delays the next round by the proofs of the open rounds and of other payers' transactions since the checkpoint. An idle worker proves up to 256 transactions of other payers per 5 s (Python: 64) for its whole lease. A worker under load no longer proves its own open transactions every 5 s in the first 45 s of its lease. The speed was not measured.
 
