@@ -68,7 +68,7 @@ pub use signatures::{
     SignedDigest, get_backend_name, get_false_batch_failure_count, verify_signatures,
     verify_signatures_with_library,
 };
-pub use snapshot::{SnapshotError, verify_snapshot};
+pub use snapshot::{InvariantScan, SnapshotError, verify_snapshot};
 pub use state::{RecordChange, Settings, Table, TableChanges};
 pub use validators::{
     Approval, BlsIdentity, ChangeApproval, Governance, Member, ValidatorChange, ValidatorSet,

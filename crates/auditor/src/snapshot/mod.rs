@@ -1,6 +1,18 @@
 //! Reading, verifying and writing snapshots (specification section 7).
 
+/// Returns [`SnapshotError::Malformed`] unless the condition holds.
+macro_rules! ensure_format {
+    ($condition:expr, $($message:tt)+) => {
+        if !$condition {
+            return Err(SnapshotError::Malformed(format!($($message)+)));
+        }
+    };
+}
+
+mod account_lists;
+mod piecewise_scan;
 mod scan;
+mod wallet_set;
 
 use std::io::{self, Read, Write};
 use std::sync::Arc;
@@ -21,6 +33,7 @@ use crate::state::{Book, Settings, State, Table};
 use crate::table::LoggedTable;
 use crate::validators::Governance;
 use crate::{Hash, ZERO};
+pub use piecewise_scan::InvariantScan;
 use scan::Scan;
 
 const MAGIC: [u8; 8] = *b"MESASNAP";
@@ -60,15 +73,6 @@ impl From<Box<Violation>> for SnapshotError {
     fn from(violation: Box<Violation>) -> Self {
         Self::Violation(*violation)
     }
-}
-
-/// Returns [`SnapshotError::Malformed`] unless the condition holds.
-macro_rules! ensure_format {
-    ($condition:expr, $($message:tt)+) => {
-        if !$condition {
-            return Err(SnapshotError::Malformed(format!($($message)+)));
-        }
-    };
 }
 
 struct Source<R>(R);
@@ -206,7 +210,7 @@ fn check_state_hash(head: &Head, actual: Hash) -> Result<(), SnapshotError> {
 
 /// Checks a snapshot's state hash and invariants 1 to 4, and returns its header. A wrong hash is reported first.
 ///
-/// It runs on the calling thread and keeps 8 to 16 bytes per wallet and one market's book in memory. The caller decides
+/// It runs on the calling thread and keeps one market's book and a bit per wallet and common asset in memory. The caller decides
 /// whether the header is to be trusted, by comparing [`Head::compute_result_hash`] with a confirmation.
 pub fn verify_snapshot(reader: impl Read) -> Result<Head, SnapshotError> {
     let mut source = Source(reader);
@@ -222,7 +226,8 @@ pub fn verify_snapshot(reader: impl Read) -> Result<Head, SnapshotError> {
     let accounts = source
         .stream_table(|accounts| continue_scan(&mut || scan.visit_accounts(accounts.iter().copied())))?;
     let assets = source.read_table(MAX_ASSETS)?;
-    let holds = source.stream_table(|holds| continue_scan(&mut || scan.visit_holds(holds)))?;
+    let holds =
+        source.stream_table(|holds| continue_scan(&mut || scan.visit_holds(holds.iter().copied())))?;
     let markets = source.read_table(MAX_MARKETS)?;
     let mut market_leaves = Vec::new();
     for (id, market) in markets.iter().enumerate() {
@@ -247,8 +252,8 @@ pub fn verify_snapshot(reader: impl Read) -> Result<Head, SnapshotError> {
         hash_state(&global, commits, governance.as_deref().map(Governance::compute_hashes)),
     )?;
     scan_result?;
-    scan.visit_policies(&policies)?;
-    scan.visit_trade_sequences(&trade_sequences)?;
+    scan.visit_policies(policies.iter().copied())?;
+    scan.visit_trade_sequences(trade_sequences.iter().copied())?;
     scan.check_totals(&assets)?;
     Ok(head)
 }
@@ -296,13 +301,16 @@ pub(crate) fn load_state(reader: impl Read) -> Result<(Head, State, Commitment),
         books,
     };
     let (scan_result, commitment) = rayon::join(
-        || scan.visit_accounts(state.accounts.iter_records()).and_then(|()| scan.visit_holds(&state.holds)),
+        || {
+            scan.visit_accounts(state.accounts.iter_records())
+                .and_then(|()| scan.visit_holds(state.holds.iter().copied()))
+        },
         || Commitment::from_state(&state),
     );
     check_state_hash(&head, commitment.compute_state_hash(&global))?;
     scan_result?;
-    scan.visit_policies(&state.policies)?;
-    scan.visit_trade_sequences(&state.trade_sequences)?;
+    scan.visit_policies(state.policies.iter().copied())?;
+    scan.visit_trade_sequences(state.trade_sequences.iter().copied())?;
     scan.check_totals(&state.assets)?;
     Ok((head, state, commitment))
 }

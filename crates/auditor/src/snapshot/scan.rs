@@ -1,19 +1,14 @@
 //! The full-state check of invariants 1 to 4, and of the references between records that execution relies on.
 
-use bytemuck::{Pod, Zeroable};
-use rustc_hash::FxHashMap;
-
 use super::SnapshotError;
+use super::account_lists::AccountLists;
+use super::wallet_set::{WalletSet, find_duplicate};
 use crate::ZERO;
-use crate::column::Column;
-use crate::invariants::ensure_invariant;
+use crate::invariants::{ensure_invariant, violate_invariant};
 use crate::records::{
     ACTIVE, Account, Asset, BUY, FROZEN, Global, Hold, MAX_ASSETS, MAX_TABLE_LENGTH, Market, NONE, Order,
     Policy, SELL, Seat, TRADE_NONCES, TradeSequence, Wallet, is_vacant,
 };
-
-/// Each asset with a lower id has a bitmap of its owners.
-const BITMAP_ASSET_COUNT: usize = 64;
 
 /// Returns [`SnapshotError::Inconsistent`] unless the condition holds.
 macro_rules! ensure_consistent {
@@ -24,37 +19,32 @@ macro_rules! ensure_consistent {
     };
 }
 
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
-struct AccountList {
-    last_account: u32,
-    latest_visited: u32,
+#[derive(Default)]
+struct AssetTotals {
+    funds: u128,
+    owners: WalletSet,
 }
 
-/// Visit the wallets first, and the accounts before the holds.
+/// Visit the wallets first, and the accounts before the holds. Each table may come in pieces, in index order.
 pub struct Scan {
     global: Global,
     slot: u64,
-    lists: Column<AccountList>,
-    /// By asset, one bit per wallet that has an account in it. The bitmap of an asset without accounts is empty.
-    owner_bitmaps: [Column<u64>; BITMAP_ASSET_COUNT],
-    /// (wallet, asset) of the accounts that `owner_bitmaps` does not cover.
-    high_asset_accounts: Vec<(u32, u32)>,
+    wallet_count: u32,
     account_count: u32,
-    /// The funds in each asset; the length is one more than the highest asset id referred to.
-    totals: Vec<u128>,
-    /// For each account, `held` less the holds visited so far.
-    unexplained_held: FxHashMap<u32, i128>,
+    policy_count: u32,
+    lists: AccountLists,
+    /// The length is one more than the highest asset id referred to.
+    totals: Vec<AssetTotals>,
+    /// The ascending ids of the accounts whose `held` is not 0.
+    holding_accounts: Vec<u32>,
+    /// For each of `holding_accounts`, `held` less the holds visited so far.
+    unexplained_held: Vec<u64>,
     hold_keys: Vec<(u32, u32, u64)>,
-    /// (`policy`, id) of each wallet that has a policy.
+    /// (`policy`, id) of each wallet that has a policy. The first policy sorts them.
     policy_owners: Vec<(u32, u32)>,
-    /// The ascending ids of the wallets that have a trade key.
-    trade_key_owners: Vec<u32>,
-}
-
-fn find_duplicate<T: Copy + Ord>(mut items: Vec<T>) -> Option<T> {
-    items.sort_unstable();
-    items.windows(2).find(|pair| pair[0] == pair[1]).map(|pair| pair[0])
+    /// One bit per wallet, which is set if it has a trade key. Trailing zeros are omitted.
+    trade_key_bitmap: Vec<u64>,
+    trade_sequence_owners: WalletSet,
 }
 
 impl Scan {
@@ -62,15 +52,17 @@ impl Scan {
         Self {
             global,
             slot,
-            lists: Column::new(MAX_TABLE_LENGTH),
-            owner_bitmaps: std::array::from_fn(|_| Column::new(0)),
-            high_asset_accounts: Vec::new(),
+            wallet_count: 0,
             account_count: 0,
+            policy_count: 0,
+            lists: AccountLists::with_random_points(),
             totals: Vec::new(),
-            unexplained_held: FxHashMap::default(),
+            holding_accounts: Vec::new(),
+            unexplained_held: Vec::new(),
             hold_keys: Vec::new(),
             policy_owners: Vec::new(),
-            trade_key_owners: Vec::new(),
+            trade_key_bitmap: Vec::new(),
+            trade_sequence_owners: WalletSet::default(),
         }
     }
 
@@ -82,26 +74,25 @@ impl Scan {
                 asset < MAX_ASSETS,
                 "a record refers to asset {asset}, expected an id below {MAX_ASSETS}"
             );
-            self.totals.resize(asset + 1, 0);
+            self.totals.resize_with(asset + 1, AssetTotals::default);
         }
-        self.totals[asset] += amount;
+        self.totals[asset].funds += amount;
         Ok(())
     }
 
-    pub fn visit_wallets(
-        &mut self,
-        wallets: impl ExactSizeIterator<Item = Wallet>,
-    ) -> Result<(), SnapshotError> {
-        let start = self.lists.len();
-        self.lists.try_resize(start + wallets.len())?;
-        for (id, wallet) in (start..).zip(wallets) {
+    pub fn visit_wallets(&mut self, wallets: impl Iterator<Item = Wallet>) -> Result<(), SnapshotError> {
+        for wallet in wallets {
+            let id = self.wallet_count;
+            ensure_consistent!((id as usize) < MAX_TABLE_LENGTH, "there are more than {id} wallets");
             if wallet.policy != 0 {
-                self.policy_owners.push((wallet.policy, id as u32));
+                self.policy_owners.push((wallet.policy, id));
             }
             if wallet.trade_key != ZERO {
-                self.trade_key_owners.push(id as u32);
+                self.trade_key_bitmap.resize(id as usize / 64 + 1, 0);
+                self.trade_key_bitmap[id as usize / 64] |= 1 << (id % 64);
             }
-            self.lists[id] = AccountList { last_account: wallet.last_account, latest_visited: NONE };
+            self.lists.add_wallet(id, wallet.last_account);
+            self.wallet_count += 1;
         }
         Ok(())
     }
@@ -110,47 +101,44 @@ impl Scan {
         for account in accounts {
             let (id, Account { wallet, asset, balance, held, previous_account, status }) =
                 (self.account_count, account);
+            ensure_consistent!((id as usize) < MAX_TABLE_LENGTH, "there are more than {id} accounts");
             ensure_consistent!(
-                matches!(status, ACTIVE | FROZEN) && (wallet as usize) < self.lists.len(),
+                matches!(status, ACTIVE | FROZEN) && wallet < self.wallet_count,
                 "account {id} is invalid: {account:?}"
             );
             ensure_consistent!(
                 id != self.global.treasury || asset == 0,
                 "treasury account {id} holds asset {asset}, expected 0"
             );
-            let list = &mut self.lists[wallet as usize];
-            let expected = std::mem::replace(&mut list.latest_visited, id);
             ensure_consistent!(
-                previous_account == expected,
-                "account {id} has previous_account {previous_account}, expected {expected}"
+                previous_account < id || previous_account == NONE,
+                "account {id} has previous_account {previous_account}, expected a lower id"
             );
-            if let Some(bitmap) = self.owner_bitmaps.get_mut(asset as usize) {
-                if bitmap.is_empty() {
-                    bitmap.try_resize(self.lists.len().div_ceil(64))?;
-                }
-                let (word, bit) = (&mut bitmap[wallet as usize / 64], 1 << (wallet % 64));
-                ensure_consistent!(*word & bit == 0, "wallet {wallet} has two accounts in asset {asset}");
-                *word |= bit;
-            } else {
-                self.high_asset_accounts.push((wallet, asset));
-            }
+            self.lists.add_account(wallet, id, previous_account);
             self.add_funds(asset, balance.into())?;
+            self.totals[asset as usize].owners.insert(wallet, self.wallet_count);
             if held > 0 {
                 ensure_invariant!(2, held <= balance, "account {id} has held {held} above balance {balance}");
-                self.unexplained_held.insert(id, held.into());
+                self.holding_accounts.push(id);
+                self.unexplained_held.push(held);
             }
             self.account_count += 1;
         }
         Ok(())
     }
 
-    pub fn visit_holds(&mut self, holds: &[Hold]) -> Result<(), SnapshotError> {
-        for hold in holds.iter().filter(|hold| !is_vacant(*hold)) {
+    pub fn visit_holds(&mut self, holds: impl Iterator<Item = Hold>) -> Result<(), SnapshotError> {
+        for hold in holds.filter(|hold| !is_vacant(hold)) {
             ensure_consistent!(
                 hold.amount > 0 && hold.from.max(hold.to) < self.account_count,
                 "{hold:?} is invalid"
             );
-            *self.unexplained_held.entry(hold.from).or_default() -= i128::from(hold.amount);
+            let position = self.holding_accounts.binary_search(&hold.from).ok();
+            let Some(position) = position.filter(|position| self.unexplained_held[*position] >= hold.amount)
+            else {
+                violate_invariant!(2, "held of account {} is below the sum of its holds", hold.from);
+            };
+            self.unexplained_held[position] -= hold.amount;
             self.hold_keys.push((hold.from, hold.to, hold.hold_id));
         }
         Ok(())
@@ -186,7 +174,7 @@ impl Scan {
         let (mut base_total, mut quote_total) = (0, 0);
         for (index, (seat, expected)) in seats.iter().zip(order_totals).enumerate() {
             ensure_consistent!(
-                (seat.wallet as usize) < self.lists.len(),
+                seat.wallet < self.wallet_count,
                 "seat {index} of market {id} has unknown wallet {}",
                 seat.wallet
             );
@@ -235,76 +223,84 @@ impl Scan {
         Ok(())
     }
 
-    pub fn visit_policies(&mut self, policies: &[Policy]) -> Result<(), SnapshotError> {
-        self.policy_owners.sort_unstable();
-        let has_owners = self.policy_owners.iter().map(|owner| owner.0).eq(1..=policies.len() as u32);
-        ensure_consistent!(
-            has_owners,
-            "the wallets do not refer to each of the {} policies once",
-            policies.len()
-        );
-        for (policy, &(_, wallet)) in policies.iter().zip(&self.policy_owners) {
+    pub fn visit_policies(&mut self, policies: impl Iterator<Item = Policy>) -> Result<(), SnapshotError> {
+        for policy in policies {
+            if self.policy_count == 0 {
+                self.policy_owners.sort_unstable();
+            }
+            let (index, owner) = (self.policy_count, self.policy_owners.get(self.policy_count as usize));
+            self.policy_count += 1;
+            let wallet = owner.filter(|owner| owner.0 == self.policy_count).map_or(NONE, |owner| owner.1);
+            ensure_consistent!(wallet != NONE, "the wallets do not refer to each policy up to {index} once");
             let unused_guardians = policy.guardians.get(policy.guardian_count.into()..);
             let is_valid = unused_guardians.is_some_and(|ids| ids.iter().all(|id| *id == 0))
                 && policy.pad == 0
                 && (policy.guardian_count.min(1)..=policy.guardian_count).contains(&policy.threshold)
                 && policy.requires_approval <= policy.guardian_count.min(1)
-                && policy.iter_guardians().all(|id| (id as usize) < self.lists.len())
+                && policy.iter_guardians().all(|id| id < self.wallet_count)
                 && find_duplicate(policy.iter_guardians().chain([wallet]).collect()).is_none();
             ensure_consistent!(is_valid, "the policy of wallet {wallet} is invalid: {policy:?}");
         }
         Ok(())
     }
 
-    pub fn visit_trade_sequences(&self, sequences: &[TradeSequence]) -> Result<(), SnapshotError> {
+    pub fn visit_trade_sequences(
+        &mut self,
+        sequences: impl Iterator<Item = TradeSequence>,
+    ) -> Result<(), SnapshotError> {
         for sequence @ TradeSequence { wallet, is_granted, pad, nonce, end_pad } in sequences {
-            let is_valid = (*wallet as usize) < self.lists.len()
-                && *is_granted <= 1
-                && (TRADE_NONCES.start..=TRADE_NONCES.end).contains(nonce)
-                && (*pad, *end_pad) == ([0; 3], [0; 16]);
+            let is_valid = wallet < self.wallet_count
+                && is_granted <= 1
+                && (TRADE_NONCES.start..=TRADE_NONCES.end).contains(&nonce)
+                && (pad, end_pad) == ([0; 3], [0; 16]);
             ensure_consistent!(is_valid, "{sequence:?} is invalid");
+            let word = self.trade_key_bitmap.get(wallet as usize / 64).copied().unwrap_or(0);
             ensure_invariant!(
                 6,
-                *is_granted == 0 || self.trade_key_owners.binary_search(wallet).is_ok(),
+                is_granted == 0 || word >> (wallet % 64) & 1 == 1,
                 "wallet {wallet} has is_granted 1 without a trade key"
             );
+            self.trade_sequence_owners.insert(wallet, self.wallet_count);
         }
-        let duplicate = find_duplicate(sequences.iter().map(|sequence| sequence.wallet).collect());
-        ensure_consistent!(duplicate.is_none(), "two trade sequences have wallet {duplicate:?}");
         Ok(())
     }
 
     /// Completes the scan.
-    pub fn check_totals(self, assets: &[Asset]) -> Result<(), SnapshotError> {
+    pub fn check_totals(mut self, assets: &[Asset]) -> Result<(), SnapshotError> {
         let Global { operator, treasury, .. } = self.global;
-        ensure_consistent!(
-            (operator as usize) < self.lists.len(),
-            "operator wallet {operator} does not exist"
-        );
+        ensure_consistent!(operator < self.wallet_count, "operator wallet {operator} does not exist");
         ensure_consistent!(treasury < self.account_count, "treasury account {treasury} does not exist");
         ensure_consistent!(
             self.totals.len() <= assets.len(),
             "a record refers to unknown asset {}",
             self.totals.len() - 1
         );
-        for (id, AccountList { last_account, latest_visited }) in self.lists.iter().enumerate() {
-            ensure_consistent!(
-                last_account == latest_visited,
-                "wallet {id} has last_account {last_account}, expected {latest_visited}"
-            );
+        if let Some(ids) = self.lists.find_wrong_wallets() {
+            return Err(SnapshotError::Inconsistent(format!(
+                "a wallet with an id in {ids:?} has a wrong last_account, or an account with a wrong previous_account"
+            )));
         }
-        let duplicate = find_duplicate(self.high_asset_accounts);
-        ensure_consistent!(duplicate.is_none(), "two accounts have wallet and asset {duplicate:?}");
+        for (asset, totals) in self.totals.iter_mut().enumerate() {
+            let duplicate = std::mem::take(&mut totals.owners).find_duplicate();
+            ensure_consistent!(duplicate.is_none(), "wallet {duplicate:?} has two accounts in asset {asset}");
+        }
+        let (owner_count, policy_count) = (self.policy_owners.len(), self.policy_count as usize);
+        ensure_consistent!(
+            owner_count == policy_count,
+            "{owner_count} wallets refer to {policy_count} policies"
+        );
+        let duplicate = self.trade_sequence_owners.find_duplicate();
+        ensure_consistent!(duplicate.is_none(), "two trade sequences have wallet {duplicate:?}");
         let duplicate = find_duplicate(self.hold_keys);
         ensure_consistent!(duplicate.is_none(), "two holds have from, to and hold_id {duplicate:?}");
         for (id, asset) in assets.iter().enumerate() {
             ensure_consistent!(
                 asset.pad == [0; 2]
                     && asset.is_freezable <= u8::from(id != 0)
-                    && (asset.issuer as usize) < self.lists.len(),
+                    && asset.issuer < self.wallet_count,
                 "asset {id} is invalid: {asset:?}"
             );
-            let total = self.totals.get(id).copied().unwrap_or(0);
+            let total = self.totals.get(id).map_or(0, |totals| totals.funds);
             ensure_invariant!(
                 1,
                 total == asset.supply.into(),
@@ -312,11 +308,11 @@ impl Scan {
                 asset.supply
             );
         }
-        for (id, difference) in self.unexplained_held {
+        for (id, difference) in self.holding_accounts.iter().zip(self.unexplained_held) {
             ensure_invariant!(
                 2,
                 difference == 0,
-                "held of account {id} differs from the sum of its holds by {difference}"
+                "held of account {id} exceeds the sum of its holds by {difference}"
             );
         }
         Ok(())

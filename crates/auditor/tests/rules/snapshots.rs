@@ -1,6 +1,6 @@
 //! The loader and the streaming scan accept and refuse the same snapshots.
 
-use mesa_auditor::{Auditor, SnapshotError, Table, verify_snapshot};
+use mesa_auditor::{Auditor, InvariantScan, SnapshotError, Table, verify_snapshot};
 
 use crate::support::instructions::*;
 use crate::support::*;
@@ -17,6 +17,34 @@ fn build_busy_chain() -> Chain {
 
 fn find_errors(snapshot: &[u8]) -> [Option<SnapshotError>; 2] {
     [verify_snapshot(snapshot).err(), Auditor::load_snapshot(snapshot).err()]
+}
+
+/// Scans the tables of a snapshot of version 1 with one market, in pieces of `piece_length` records.
+fn scan_pieces(snapshot: &[u8], piece_length: usize) -> Result<(), SnapshotError> {
+    let mut scan = InvariantScan::new(bytemuck::pod_read_unaligned(&snapshot[188..212]), 99);
+    let mut remaining = &snapshot[212..];
+    let tables = [Table::Wallets, Table::Accounts, Table::Assets, Table::Holds, Table::Markets];
+    let tables = tables.into_iter().chain([Table::Seats(0), Table::Orders(0)]);
+    for (table, record_size) in tables.zip([80, 32, 32, 32, 32, 48, 48]) {
+        let length: u32 = bytemuck::pod_read_unaligned(remaining.split_off(..4).unwrap());
+        let records = remaining.split_off(..length as usize * record_size).unwrap();
+        records.chunks(piece_length * record_size).try_for_each(|piece| scan.visit_records(table, piece))?;
+    }
+    scan.check_totals()
+}
+
+#[test]
+fn scan_takes_pieces_of_whole_records_in_table_order() {
+    let chain = build_busy_chain();
+    for piece_length in [1, 3, 100] {
+        scan_pieces(&chain.write_snapshot(), piece_length).unwrap();
+    }
+    for (table, byte_count) in [(Table::Wallets, 80), (Table::Assets, 31), (Table::Seats(0), 48)] {
+        let mut scan = InvariantScan::new(*chain.auditor.get_global(), 99);
+        scan.visit_records(Table::Accounts, &[]).unwrap();
+        let error = scan.visit_records(table, &vec![0; byte_count]).unwrap_err();
+        assert!(matches!(error, SnapshotError::Malformed(_)), "{table:?}: {error}");
+    }
 }
 
 #[test]
@@ -60,6 +88,11 @@ fn correctly_hashed_states_that_break_a_rule_are_refused() {
         (Table::Orders(0), 0, 8, 2, "invariant 3"),
         (Table::Orders(0), 1, 0, 5, "invariant 4"),
         (Table::Accounts, 4, 24, 4, "previous_account"),
+        (Table::Accounts, 4, 24, 2, "previous_account"),
+        (Table::Accounts, 5, 24, 3, "previous_account"),
+        (Table::Holds, 0, 16, 10, "invariant 2"),
+        (Table::Holds, 0, 0, 1, "invariant 2"),
+        (Table::Wallets, 2, 76, 1, "policies"),
         (Table::Accounts, 4, 4, 2, "two accounts"),
         (Table::Wallets, 2, 72, 0, "last_account"),
         (Table::Orders(0), 1, 24, 1, "two orders"),
@@ -73,7 +106,7 @@ fn correctly_hashed_states_that_break_a_rule_are_refused() {
         snapshot[record_offset + field_offset] = value;
         seal_snapshot(&mut snapshot);
         assert!(verify_snapshot(&snapshot[..]).unwrap_err().is_invariant_violation(), "{message}");
-        for error in find_errors(&snapshot) {
+        for error in find_errors(&snapshot).into_iter().chain([scan_pieces(&snapshot, 1).err()]) {
             let error = error.expect(message).to_string();
             assert!(error.contains(message), "{error}, expected {message}");
         }
