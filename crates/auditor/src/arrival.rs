@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use crate::block::{list_signatures, split_payload};
+use crate::rules::get_rules;
 use crate::signatures::report_false_batch_failure;
 use crate::{BlockChecker, LATEST_RULES_VERSION, SignatureAssignment, VerdictCache};
 
@@ -30,7 +31,7 @@ impl BlockChecker {
             entry_ranges.push(start..entry_bytes.len());
         }
         let mut signatures = Vec::with_capacity(entry_bytes.len());
-        self.decode_entries(&entry_bytes, LATEST_RULES_VERSION, u64::MAX, |start, entries| {
+        self.decode_entries(&entry_bytes, get_rules(LATEST_RULES_VERSION), u64::MAX, |start, entries| {
             signatures.extend(list_signatures(start, entries, &entry_bytes, assignment));
         });
         if self.verifier.verify_all(&signatures) {

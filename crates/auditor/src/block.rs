@@ -6,13 +6,11 @@ use crate::assignment::SignatureAssignment;
 use crate::cursor::Cursor;
 use crate::message_hash::hash_messages;
 use crate::prefetch::prefetch_item;
+use crate::rules::{LATEST_RULES_VERSION, Rules, get_rules};
 use crate::signatures::{BlockSignature, Verifier, select_valid_signatures};
 use crate::transaction::{Instruction, SIGNER_BYTES, Transaction, TransactionView};
 use crate::verdict_cache::VerdictCache;
 use crate::{Hash, ZERO};
-
-/// The highest rules version that this crate implements. It implements every one from 1.
-pub const LATEST_RULES_VERSION: u8 = 6;
 
 const HEADER_BYTES: usize = 121;
 const MAX_PAYLOAD_BYTES: usize = 4_194_304;
@@ -68,6 +66,11 @@ pub struct BlockHeader {
 }
 
 impl BlockHeader {
+    #[inline]
+    pub(crate) fn get_rules(&self) -> &'static Rules {
+        get_rules(self.version)
+    }
+
     /// Decodes a header of a supported version.
     pub fn decode(bytes: &[u8]) -> Result<Self, BlockError> {
         let read_fields = |cursor: &mut Cursor| {
@@ -105,10 +108,9 @@ pub(crate) struct Entry {
 }
 
 impl Entry {
-    fn decode(bytes: &[u8], version: u8) -> Self {
+    fn decode(bytes: &[u8], rules: &Rules) -> Self {
         let transaction = match TransactionView::decode(bytes) {
-            Some(view) if version < 5 && view.requires_version_5() => None,
-            Some(view) if version > 2 || !view.requires_version_3() => Some(view.transaction),
+            Some(view) if view.is_defined_by(rules) => Some(view.transaction),
             _ => None,
         };
         let (extra_cost, extra_fee_units) =
@@ -123,7 +125,8 @@ impl Entry {
                 _ if transaction.is_fill_or_kill() => (FILL_OR_KILL_COST, 0),
                 _ => (0, 0),
             });
-        let discard_cost = transaction.as_ref().filter(|_| version > 5).map_or(0, compute_discard_cost);
+        let discard_cost =
+            transaction.as_ref().filter(|_| rules.has_discard_cost).map_or(0, compute_discard_cost);
         let cosigner_count = transaction.as_ref().map_or(0, |transaction| transaction.cosigners.len());
         Self {
             fee_units: (1 + bytes.len() / 1024 + cosigner_count / 4 + extra_fee_units) as u8,
@@ -282,7 +285,7 @@ impl BlockChecker {
         let (mut signatures, mut unverified_counts) = (Vec::new(), vec![0u8; entry_bytes.len()]);
         let mut entries = self.decode_entries(
             &entry_bytes,
-            block.header.version,
+            block.header.get_rules(),
             self.block_cost_limit,
             |start, entries| {
                 let mut unverified = list_signatures(start, entries, &entry_bytes, assignment);
@@ -296,7 +299,7 @@ impl BlockChecker {
                 }
             },
         );
-        let ends_at_invalid = block.header.version > 1;
+        let ends_at_invalid = block.header.get_rules().ends_at_invalid_signature;
         for entry_index in select_valid_signatures(self.verifier, &signatures, thread_count, ends_at_invalid)
         {
             unverified_counts[entry_index] -= 1;
@@ -319,7 +322,7 @@ impl BlockChecker {
         }
         let entries = self.decode_entries(
             &entry_bytes,
-            block.header.version,
+            block.header.get_rules(),
             self.block_cost_limit,
             |start, entries| {
                 for (entry, verdict) in entries.iter_mut().zip(&verdicts[start..]) {
@@ -366,7 +369,7 @@ impl BlockChecker {
     pub(crate) fn decode_entries(
         &self,
         entry_bytes: &[&[u8]],
-        version: u8,
+        rules: &Rules,
         cost_limit: u64,
         mut visit_chunk: impl FnMut(usize, &mut [Entry]),
     ) -> Vec<Entry> {
@@ -374,7 +377,7 @@ impl BlockChecker {
         let mut remaining_cost = cost_limit;
         for chunk in entry_bytes.chunks(DECODE_ENTRY_COUNT) {
             let start = entries.len();
-            append_entries(&mut entries, chunk, version, &mut remaining_cost);
+            append_entries(&mut entries, chunk, rules, &mut remaining_cost);
             self.compute_ids(&mut entries[start..], chunk);
             visit_chunk(start, &mut entries[start..]);
         }
@@ -390,12 +393,12 @@ impl BlockChecker {
     }
 }
 
-fn append_entries(entries: &mut Vec<Entry>, entry_bytes: &[&[u8]], version: u8, remaining_cost: &mut u64) {
+fn append_entries(entries: &mut Vec<Entry>, entry_bytes: &[&[u8]], rules: &Rules, remaining_cost: &mut u64) {
     for bytes in entry_bytes {
         if *remaining_cost == 0 {
             break;
         }
-        let entry = Entry::decode(bytes, version);
+        let entry = Entry::decode(bytes, rules);
         *remaining_cost = remaining_cost.saturating_sub(entry.static_cost);
         entries.push(entry);
     }

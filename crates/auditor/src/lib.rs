@@ -36,6 +36,7 @@ mod queries;
 mod radix_sort;
 mod receipts;
 pub mod records;
+mod rules;
 mod signatures;
 mod snapshot;
 mod state;
@@ -53,7 +54,7 @@ mod test_support;
 
 pub use assignment::SignatureAssignment;
 pub use auditor::{Auditor, BlockResult, ExecuteError, Head, UnknownBlock};
-pub use block::{BlockChecker, BlockError, BlockHeader, CheckedBlock, LATEST_RULES_VERSION};
+pub use block::{BlockChecker, BlockError, BlockHeader, CheckedBlock};
 pub use completion::PendingBlock;
 pub use events::{Event, Events, OrderEvent, Posting, Receipt};
 #[cfg(feature = "fault-injection")]
@@ -64,6 +65,7 @@ pub use mesa_auditor_ed25519::prefault_key_cache;
 pub use receipts::{
     combine_receipt_subtree_roots, compute_receipt_subtree_root, compute_receipts_hash, get_code_name,
 };
+pub use rules::LATEST_RULES_VERSION;
 pub use signatures::{
     SignedDigest, get_backend_name, get_false_batch_failure_count, verify_signatures,
     verify_signatures_with_library,

@@ -2,6 +2,7 @@
 #![allow(missing_docs, reason = "the specification describes each member")]
 
 use crate::cursor::Cursor;
+use crate::rules::Rules;
 use crate::validators::{ChangeApproval, read_approval};
 
 /// A public key and a signature.
@@ -163,19 +164,13 @@ pub struct TransactionView<'a> {
 }
 
 impl<'a> TransactionView<'a> {
-    /// Whether the transaction is malformed under rules versions 1 and 2.
+    /// Whether the transaction is well-formed under `rules`.
     #[inline]
-    pub fn requires_version_3(&self) -> bool {
-        self.transaction.is_sponsored
-            || self.instruction_tag > 19
-            || self.reference.len() > 35
-            || self.transaction.is_fill_or_kill()
-    }
-
-    /// Whether the transaction is malformed under rules versions 1 to 4.
-    #[inline]
-    pub fn requires_version_5(&self) -> bool {
-        self.version > 2 || self.instruction_tag > 28
+    pub(crate) fn is_defined_by(&self, rules: &Rules) -> bool {
+        self.version <= rules.max_transaction_version
+            && self.instruction_tag <= rules.max_instruction_tag
+            && self.reference.len() <= rules.max_reference_bytes
+            && (rules.has_fill_or_kill || !self.transaction.is_fill_or_kill())
     }
 
     /// Returns each instruction with its reference: a `Transfer` for each payment of a `transfer_batch`, the

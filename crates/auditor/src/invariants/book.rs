@@ -8,6 +8,7 @@ use super::priority::{Assertions, Rank};
 use super::{Execution, Summaries, Verdict, ensure_invariant, violate_invariant};
 use crate::events::OrderEvent;
 use crate::records::{BUY, Market, Order, SELL, Seat, is_vacant};
+use crate::rules::Rules;
 use crate::state::BookChanges;
 
 pub struct ExpectedSeat {
@@ -142,14 +143,16 @@ impl<'a> ExpectedBook<'a> {
         }
     }
 
-    pub fn get_version(&self) -> u8 {
-        self.execution.block.header.version
+    #[inline]
+    pub fn get_rules(&self) -> &'static Rules {
+        self.execution.block.header.get_rules()
     }
 
     #[inline]
     pub fn is_suspended(&mut self, wallet: u32) -> Verdict<bool> {
         let cancel_at_slot = self.get_seat(wallet)?.cancel_at_slot;
-        Ok(self.get_version() > 1 && (1..=self.execution.block.header.slot).contains(&cancel_at_slot))
+        Ok(self.get_rules().has_suspension
+            && (1..=self.execution.block.header.slot).contains(&cancel_at_slot))
     }
 
     /// Returns the number of orders that rest now.
@@ -239,7 +242,7 @@ impl<'a> ExpectedBook<'a> {
     #[inline]
     pub fn is_stale(&mut self, event: &OrderEvent) -> Verdict<bool> {
         let is_expired = (1..self.get_slot()).contains(&self.get_expiry_slot(event));
-        Ok(is_expired || (self.get_version() > 3 && self.is_suspended(event.wallet)?))
+        Ok(is_expired || (self.get_rules().are_suspended_orders_stale && self.is_suspended(event.wallet)?))
     }
 
     /// Lowers the order that `event` names to `remaining` lots, and returns its rank. Its owner's free funds gain what
@@ -289,7 +292,7 @@ impl<'a> ExpectedBook<'a> {
             );
             let has_fired = (1..=slot).contains(&expected.cancel_at_slot)
                 && seat.order_count == 0
-                && self.get_version() == 1;
+                && !self.get_rules().has_suspension;
             ensure_invariant!(
                 10,
                 seat.cancel_at_slot == expected.cancel_at_slot || (seat.cancel_at_slot == 0 && has_fired),

@@ -316,7 +316,7 @@ fn follow_instruction(
             }
         }
         Instruction::ScheduleCancel { cancel_at_slot, .. } => {
-            let must_be_empty = book.get_version() > 3 && book.is_suspended(sender)?;
+            let must_be_empty = book.get_rules().are_suspended_orders_stale && book.is_suspended(sender)?;
             let seat = book.get_seat(sender)?;
             ensure_invariant!(
                 10,
@@ -379,7 +379,8 @@ fn follow_replacement(
     quotes: &[Quote],
     events: &mut Events,
 ) -> Verdict<bool> {
-    let (is_atomic, is_suspended) = (book.get_version() == 1, book.is_suspended(sender)?);
+    let (is_atomic, is_suspended) =
+        (!book.get_rules().replaces_quotes_individually, book.is_suspended(sender)?);
     // Bit `i` is set if quote `i` rests already. There are at most 32.
     let mut resting_mask = 0u32;
     if !is_atomic && !is_suspended {
@@ -402,7 +403,7 @@ fn follow_replacement(
     }
     let mut has_skipped = false;
     for quote in iter_quotes(false) {
-        if book.get_version() > 3 && !is_suspended {
+        if book.get_rules().can_makers_remove_stale_orders && !is_suspended {
             follow_stale_cancellations(book, quote, events)?;
         }
         let skipped = describe_quote(book, sender, Quote { quantity: 0, ..quote });
@@ -454,7 +455,7 @@ fn follow_placement(
     let tick_size = book.market.tick_size;
     ensure_invariant!(7, quote.price.is_multiple_of(tick_size), "{quote:?} is off tick_size {tick_size}");
     ensure_invariant!(10, !is_suspended, "{quote:?} rested on the suspended seat of wallet {wallet}");
-    if book.count_orders() >= MAX_MARKET_ORDERS && book.get_version() > 1 {
+    if book.count_orders() >= MAX_MARKET_ORDERS && book.get_rules().has_eviction {
         let Some(Event::OrderCancelled(order)) = events.next() else {
             violate_invariant!(7, "{quote:?} rested in a full market without an eviction");
         };
@@ -511,7 +512,8 @@ fn follow_taker(
             book.reduce_order(order, 0, order.side)?
         };
 
-        let may_take = taker.time_in_force != TimeInForce::PostOnly || (is_stale && book.get_version() > 3);
+        let may_take = taker.time_in_force != TimeInForce::PostOnly
+            || (is_stale && book.get_rules().can_makers_remove_stale_orders);
         ensure_invariant!(9, is_within_limit && may_take, "{event:?} is outside the limits of {taker:?}");
         book.assert_best(maker_side, rank);
         step_count += 1;

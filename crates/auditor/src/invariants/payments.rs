@@ -106,16 +106,20 @@ impl PaymentCheck<'_> {
         let (slot, expiry_slot) = (self.execution.block.header.slot, transaction.expiry_slot);
         ensure_invariant!(10, slot <= expiry_slot, "expiry_slot {expiry_slot} is below slot {slot}");
         ensure_invariant!(7, *receipt.id == entry.id, "the receipt has another id than the transaction");
-        let (min_fee, version) =
-            (self.execution.changes.settings[0].min_fee, self.execution.block.header.version);
-        let exact_fee = if version < 4 { min_fee } else { min_fee.saturating_mul(entry.fee_units.into()) };
+        let (min_fee, rules) =
+            (self.execution.changes.settings[0].min_fee, self.execution.block.header.get_rules());
+        let exact_fee = if rules.has_units_in_exact_fee {
+            min_fee.saturating_mul(entry.fee_units.into())
+        } else {
+            min_fee
+        };
         let is_approved = follow_signers(
             &mut self.wallets,
             &self.policies,
             &mut self.trade_sequences,
             transaction,
             exact_fee,
-            version,
+            rules,
         )?;
         let code = receipt.code;
         ensure_invariant!(
@@ -152,7 +156,7 @@ impl PaymentCheck<'_> {
             Instruction::ReplaceQuotes { quotes, .. } => quotes.is_empty(),
             _ => false,
         } && transaction.fee == exact_fee
-            && self.execution.block.header.version > 1;
+            && self.execution.block.header.get_rules().has_exits;
         let is_fee_failure =
             [Code::InvalidFeeAccount as u16, Code::InsufficientFeeFunds as u16].contains(&code);
         let mut amount = fee;

@@ -6,6 +6,7 @@ use super::trade_sequences::ExpectedSequences;
 use super::{Verdict, ensure_invariant, violate_invariant};
 use crate::ZERO;
 use crate::records::{Policy, TRADE_NONCES, Wallet};
+use crate::rules::Rules;
 use crate::transaction::{Instruction, NewOrder, Transaction};
 
 /// Checks the keys and the nonce of a transaction that was applied or failed, and advances the nonce. Returns whether
@@ -17,11 +18,11 @@ pub fn follow_signers(
     sequences: &mut ExpectedSequences,
     transaction: &Transaction,
     exact_fee: u64,
-    version: u8,
+    rules: &Rules,
 ) -> Verdict<bool> {
     let (id, key) = (transaction.sender.wallet, &transaction.sender.key);
     // No wallet is its own guardian, so only a cosigner can need the sender's approval.
-    let may_sender_approve = version < 4
+    let may_sender_approve = rules.can_trade_key_approve
         || transaction.cosigners.is_empty()
         || wallets.find_record(id).is_some_and(|wallet| wallet.key == *key);
     let is_approver = |guardian| transaction.has_cosigner(guardian) || (guardian == id && may_sender_approve);
@@ -43,7 +44,7 @@ pub fn follow_signers(
             && transaction.fee == exact_fee
             && moves_no_account_funds(&transaction.instruction)
     };
-    if version > 4 && TRADE_NONCES.contains(&transaction.nonce) {
+    if rules.has_trade_nonces && TRADE_NONCES.contains(&transaction.nonce) {
         let wallet = wallets.find_record(id).filter(|wallet| match sequences.is_granted(id) {
             true => is_trade(wallet),
             false => {

@@ -225,7 +225,7 @@ impl Summaries {
         header: &BlockHeader,
         block_receipt: Receipt,
     ) -> Verdict {
-        let (slot, keeps_deadline) = (header.slot, header.version > 1);
+        let (slot, keeps_deadline) = (header.slot, header.get_rules().has_suspension);
         let is_due = |deadline: &u64| *deadline <= slot;
         let expiries = block_receipt.iter_events().filter(|event| matches!(event, Event::HoldClosed { .. }));
         if expiries.count() < EXPIRY_QUOTA {

@@ -6,14 +6,13 @@ use super::{Outcome, require_condition};
 use crate::prefetch::prefetch_item;
 use crate::receipts::{Code, EventTag, Receipts};
 use crate::records::{BUY, MAX_MARKET_ORDERS, Market, Order, SELL, Seat};
+use crate::rules::Rules;
 use crate::state::Book;
 use crate::table::LoggedTable;
 use crate::transaction::{NewOrder, Quote};
 
 const MAX_MATCH_STEPS: usize = 4096;
 const MAX_FILL_OR_KILL_STEPS: usize = 256;
-const MAX_POST_ONLY_STEPS: usize = 16;
-const MAX_VERSION_5_POST_ONLY_STEPS: usize = 256;
 
 pub fn get_opposite(side: u8) -> u8 {
     side ^ 1
@@ -34,7 +33,7 @@ pub struct MatchResult {
 }
 
 pub struct MarketContext<'a> {
-    pub version: u8,
+    pub rules: &'static Rules,
     pub slot: u64,
     pub market_id: u32,
     /// The record as of the start of the instruction; only `next_sequence` can be stale.
@@ -86,7 +85,7 @@ impl MarketContext<'_> {
     }
 
     pub fn is_suspended(&self, seat: &Seat) -> bool {
-        self.version > 1 && seat.is_cancel_due(self.slot)
+        self.rules.has_suspension && seat.is_cancel_due(self.slot)
     }
 
     /// Returns `None` unless the market is full.
@@ -103,7 +102,7 @@ impl MarketContext<'_> {
         self.find_eviction_candidate(quote).is_none_or(|index| {
             let candidate = &self.book.orders[index as usize];
             let is_better = candidate.price != quote.price && crosses_price(quote, candidate.price);
-            self.version > 1 && (candidate.side != quote.side || is_better)
+            self.rules.has_eviction && (candidate.side != quote.side || is_better)
         })
     }
 
@@ -115,7 +114,7 @@ impl MarketContext<'_> {
 
     /// Whether a quote that takes no liquidity may remove the order at `index`, which it crosses.
     pub fn is_removable_by_maker(&self, index: u32) -> bool {
-        self.version > 3 && self.is_stale(&self.book.orders[index as usize])
+        self.rules.can_makers_remove_stale_orders && self.is_stale(&self.book.orders[index as usize])
     }
 
     /// Check 5 of `place_order`. If it holds, `match_order` fills nothing and leaves no crossed order.
@@ -124,7 +123,7 @@ impl MarketContext<'_> {
         if self.find_crossed_order(quote).is_none() {
             return Ok(());
         }
-        let max_steps = if self.version < 6 { MAX_VERSION_5_POST_ONLY_STEPS } else { MAX_POST_ONLY_STEPS };
+        let max_steps = self.rules.max_post_only_steps;
         let orders = &self.book.orders;
         let mut crossed_indexes = (orders.get_lookup().get_side(get_opposite(quote.side)).iter_by_priority())
             .take_while(|index| crosses_price(quote, orders[*index as usize].price));
@@ -136,7 +135,7 @@ impl MarketContext<'_> {
     }
 
     pub fn rest_quote(&mut self, seat: u32, quote: Quote, expiry_slot: u64) {
-        if let Some(index) = self.find_eviction_candidate(&quote).filter(|_| self.version > 1) {
+        if let Some(index) = self.find_eviction_candidate(&quote).filter(|_| self.rules.has_eviction) {
             self.cancel_order(index);
         }
         let Quote { client_order_id, side, price, quantity } = quote;
@@ -224,7 +223,8 @@ impl MarketContext<'_> {
 
     fn is_stale(&self, order: &Order) -> bool {
         (1..self.slot).contains(&order.get_expiry_slot())
-            || (self.version > 3 && self.is_suspended(&self.book.seats[order.seat as usize]))
+            || (self.rules.are_suspended_orders_stale
+                && self.is_suspended(&self.book.seats[order.seat as usize]))
     }
 
     /// Whether `match_order` would fill all of `taker` within the step limit of `fok`.

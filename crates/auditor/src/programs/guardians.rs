@@ -16,7 +16,7 @@ impl Interpreter<'_> {
     pub(super) fn check_approvals(&self, transaction: &Transaction) -> Outcome {
         let sender = &transaction.sender;
         let uses_main_key = self.state.wallets.get_record(sender.wallet).key == sender.key;
-        let is_signer = |wallet| match uses_main_key || self.version < 4 {
+        let is_signer = |wallet| match uses_main_key || self.rules.can_trade_key_approve {
             true => transaction.has_signer(wallet),
             false => transaction.has_cosigner(wallet),
         };

@@ -4,13 +4,11 @@ use bytemuck::Zeroable;
 
 use super::{Interpreter, Outcome, require_condition};
 use crate::receipts::{CloseReason, Code, EventTag};
-use crate::records::{Hold, MAX_LIVE_HOLDS};
+use crate::records::Hold;
+use crate::rules::Rules;
 use crate::transaction::{HoldKey, Leg, Transaction};
 
 const MAX_EXPIRIES_PER_BLOCK: usize = 4096;
-const MAX_HOLD_SLOTS: u64 = 1 << 28;
-const MAX_VERSION_4_LIVE_HOLDS: usize = 4_194_304;
-const MAX_VERSION_6_LIVE_HOLDS: usize = 1 << 24;
 /// In versions 2 to 4, the live holds per `from` account while the table is less than half full, and afterwards.
 const ACCOUNT_HOLD_LIMITS: [u32; 2] = [16_384, 16];
 /// From version 3, the fee of a hold depends on its lifetime while at least this many holds are live.
@@ -19,32 +17,24 @@ const MIN_PRICED_LIVE_HOLDS: usize = 262_144;
 const MIN_TABLE_FACTOR_LIVE_HOLDS: usize = 1 << 23;
 const LIVE_HOLDS_PER_DOUBLING: usize = 1 << 19;
 
-fn get_live_hold_limit(version: u8) -> usize {
-    match version {
-        ..5 => MAX_VERSION_4_LIVE_HOLDS,
-        5 => MAX_LIVE_HOLDS,
-        _ => MAX_VERSION_6_LIVE_HOLDS,
-    }
-}
-
-fn compute_table_factor(version: u8, live_count: usize) -> u128 {
-    if version < 6 || live_count < MIN_TABLE_FACTOR_LIVE_HOLDS {
+fn compute_table_factor(rules: &Rules, live_count: usize) -> u128 {
+    if !rules.has_hold_table_factor || live_count < MIN_TABLE_FACTOR_LIVE_HOLDS {
         return 0;
     }
-    let excess_count = live_count.min(MAX_VERSION_6_LIVE_HOLDS) - MIN_TABLE_FACTOR_LIVE_HOLDS;
+    let excess_count = live_count.min(rules.max_live_holds) - MIN_TABLE_FACTOR_LIVE_HOLDS;
     2 << (excess_count / LIVE_HOLDS_PER_DOUBLING)
 }
 
 /// Returns the hold fee in multiples of `min_fee`, for a `live_count` of at least `MIN_PRICED_LIVE_HOLDS`.
 fn compute_hold_fee_units(
-    version: u8,
+    rules: &Rules,
     live_count: usize,
     wallet_hold_count: u32,
     lifetime_slots: u64,
 ) -> u128 {
-    let divisor_bits = if version < 5 { 32 } else { 38 };
+    let Some(divisor_bits) = rules.hold_fee_divisor_bits else { return 0 };
     let wallet_factor = (u128::from(wallet_hold_count) * u128::from(lifetime_slots)) >> divisor_bits;
-    wallet_factor.max(compute_table_factor(version, live_count))
+    wallet_factor.max(compute_table_factor(rules, live_count))
 }
 
 impl Interpreter<'_> {
@@ -53,15 +43,13 @@ impl Interpreter<'_> {
         require_condition(expiry_slot >= self.slot, Code::HoldExpired)?;
         require_condition(account.wallet == transaction.sender.wallet, Code::NotAuthorized)?;
         let lookup = self.state.holds.get_lookup();
-        if self.version > 1 {
-            require_condition(expiry_slot - self.slot <= MAX_HOLD_SLOTS, Code::InvalidParameter)?;
-        }
-        if (2..5).contains(&self.version) {
-            let limit = ACCOUNT_HOLD_LIMITS[usize::from(lookup.by_id.len() >= MAX_VERSION_4_LIVE_HOLDS / 2)];
+        require_condition(expiry_slot - self.slot <= self.rules.max_hold_slots, Code::InvalidParameter)?;
+        if self.rules.has_account_hold_limit {
+            let limit = ACCOUNT_HOLD_LIMITS[usize::from(lookup.by_id.len() >= self.rules.max_live_holds / 2)];
             let hold_count = lookup.count_by_payer.get_count(leg.from);
             require_condition(hold_count < limit, Code::LimitExceeded)?;
         }
-        require_condition(lookup.by_id.len() < get_live_hold_limit(self.version), Code::LimitExceeded)?;
+        require_condition(lookup.by_id.len() < self.rules.max_live_holds, Code::LimitExceeded)?;
         self.check_hold_fee(transaction, account.wallet, expiry_slot - self.slot)?;
         let vacant_index = lookup.vacant.find_lowest();
         let Leg { from, to, amount } = leg;
@@ -76,11 +64,11 @@ impl Interpreter<'_> {
     /// Checks that the fee pays for `lifetime_slots` of a hold on an account of `wallet`.
     fn check_hold_fee(&self, transaction: &Transaction, wallet: u32, lifetime_slots: u64) -> Outcome {
         let live_count = self.state.holds.get_lookup().by_id.len();
-        if self.version < 3 || live_count < MIN_PRICED_LIVE_HOLDS {
+        if live_count < MIN_PRICED_LIVE_HOLDS {
             return Ok(());
         }
         let hold_count = self.state.wallet_hold_counts.get_count(wallet);
-        let fee_units = compute_hold_fee_units(self.version, live_count, hold_count, lifetime_slots);
+        let fee_units = compute_hold_fee_units(self.rules, live_count, hold_count, lifetime_slots);
         let required_fee = u128::from(self.state.global.min_fee) * fee_units;
         require_condition(u128::from(transaction.fee) >= required_fee, Code::LimitExceeded)
     }
@@ -139,7 +127,7 @@ impl Interpreter<'_> {
         require_condition(!payer.is_frozen() && !self.get_account(key.to)?.is_frozen(), Code::Frozen)?;
         require_condition(payer.get_available() >= added_amount, Code::InsufficientFunds)?;
         if expiry_slot > hold.expiry_slot {
-            require_condition(expiry_slot - self.slot <= MAX_HOLD_SLOTS, Code::InvalidParameter)?;
+            require_condition(expiry_slot - self.slot <= self.rules.max_hold_slots, Code::InvalidParameter)?;
             self.check_hold_fee(transaction, payer.wallet, expiry_slot - hold.expiry_slot)?;
             hold.expiry_slot = expiry_slot;
         }
@@ -185,11 +173,12 @@ impl Interpreter<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::rules::get_rules;
 
     #[test]
     fn live_hold_limit_depends_on_the_version() {
         let expected = [4_194_304, 4_194_304, 4_194_304, 4_194_304, 268_435_456, 16_777_216];
-        assert_eq!([1, 2, 3, 4, 5, 6].map(get_live_hold_limit), expected);
+        assert_eq!([1, 2, 3, 4, 5, 6].map(|version| get_rules(version).max_live_holds), expected);
     }
 
     #[test]
@@ -207,7 +196,8 @@ mod tests {
             (17_301_504, 131_072),
             (268_435_456, 131_072),
         ] {
-            let fee_units = [5, 6].map(|version| compute_hold_fee_units(version, live_count, 0, 0));
+            let fee_units =
+                [5, 6].map(|version| compute_hold_fee_units(get_rules(version), live_count, 0, 0));
             assert_eq!(fee_units, [0, expected], "{live_count} live holds");
         }
     }
@@ -218,7 +208,7 @@ mod tests {
         for (wallet_hold_count, expected) in [(4095, [3, 4]), (4096, [4, 4]), (5119, [4, 4]), (5120, [5, 5])]
         {
             let compute_units =
-                |version| compute_hold_fee_units(version, 8_912_896, wallet_hold_count, 1 << 28);
+                |version| compute_hold_fee_units(get_rules(version), 8_912_896, wallet_hold_count, 1 << 28);
             assert_eq!([5, 6].map(compute_units), expected, "{wallet_hold_count} holds of the wallet");
         }
     }

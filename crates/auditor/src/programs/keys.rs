@@ -12,7 +12,7 @@ use crate::transaction::{Instruction, Transaction};
 impl Interpreter<'_> {
     #[inline]
     pub(super) fn has_trade_nonce(&self, transaction: &Transaction) -> bool {
-        TRADE_NONCES.contains(&transaction.nonce) && self.version > 4
+        TRADE_NONCES.contains(&transaction.nonce) && self.rules.has_trade_nonces
     }
 
     /// Returns the trade sequence of `wallet`, or the one that opening it would append.

@@ -15,7 +15,7 @@ const MAX_BLOCK_EVENTS: u32 = 50_000;
 impl Interpreter<'_> {
     pub(super) fn get_market_context(&mut self, market_id: u32) -> Outcome<MarketContext<'_>> {
         Ok(MarketContext {
-            version: self.version,
+            rules: self.rules,
             slot: self.slot,
             market_id,
             market: *self.state.markets.find_record(market_id).ok_or(Code::UnknownMarket)?,
@@ -232,7 +232,8 @@ impl Interpreter<'_> {
     pub(super) fn schedule_cancel(&mut self, sender: u32, market_id: u32, cancel_at_slot: u64) -> Outcome {
         let context = self.get_market_context(market_id)?;
         let (seat_index, seat) = context.find_seat(sender)?;
-        let has_stale_orders = context.version > 3 && context.is_suspended(&seat) && seat.order_count > 0;
+        let has_stale_orders =
+            context.rules.are_suspended_orders_stale && context.is_suspended(&seat) && seat.order_count > 0;
         require_condition(!has_stale_orders, Code::SeatSuspended)?;
         context.book.seats.update_record(seat_index, |seat| seat.cancel_at_slot = cancel_at_slot);
         Ok(())
@@ -244,7 +245,7 @@ impl Interpreter<'_> {
             while context.receipts.event_count < MAX_BLOCK_EVENTS
                 && let Some(seat_index) = find_due_seat(&context)
             {
-                if context.version == 1 {
+                if !context.rules.has_suspension {
                     context.book.seats.update_record(seat_index, |seat| seat.cancel_at_slot = 0);
                 }
                 context.cancel_seat_orders(seat_index, |_| true);
@@ -264,7 +265,10 @@ fn check_time_in_force(context: &MarketContext, sender: u32, order: &NewOrder) -
 
 fn find_due_seat(context: &MarketContext) -> Option<u32> {
     let lookup = context.book.seats.get_lookup();
-    let seats =
-        if context.version == 1 { &lookup.by_cancel_slot } else { &lookup.with_orders_by_cancel_slot };
+    let seats = if context.rules.has_suspension {
+        &lookup.with_orders_by_cancel_slot
+    } else {
+        &lookup.by_cancel_slot
+    };
     seats.first().filter(|(cancel_at_slot, _)| *cancel_at_slot <= context.slot).map(|(_, index)| *index)
 }

@@ -23,6 +23,7 @@ use crate::fault::Fault;
 use crate::prefetch::prefetch_slice;
 use crate::receipts::{Code, EventTag, Receipts};
 use crate::records::Account;
+use crate::rules::Rules;
 use crate::state::State;
 use crate::table::Storage;
 use crate::transaction::{Instruction, Transaction};
@@ -46,7 +47,7 @@ struct Interpreter<'a> {
     state: &'a mut State,
     receipts: Receipts,
     slot: u64,
-    version: u8,
+    rules: &'static Rules,
     fault: Option<Fault>,
     block_cost: u64,
     collected_fees: u64,
@@ -66,7 +67,7 @@ pub fn run_block(state: &mut State, block: &CheckedBlock, fault: Option<Fault>) 
         state,
         receipts,
         slot,
-        version: block.header.version,
+        rules: block.header.get_rules(),
         fault,
         block_cost: 0,
         collected_fees: 0,
@@ -126,7 +127,7 @@ impl Interpreter<'_> {
         self.receipt_index = 0;
         let code = self.run_transaction(entry).err().unwrap_or(Code::Applied);
         self.receipts.close_receipt(&entry.id, code, self.receipt_index);
-        self.is_ended = code == Code::InvalidSignature && self.version > 1;
+        self.is_ended = code == Code::InvalidSignature && self.rules.ends_at_invalid_signature;
         self.block_cost += entry.static_cost + EVENT_COST * u64::from(self.receipts.event_count);
     }
 
@@ -150,12 +151,13 @@ impl Interpreter<'_> {
 
     fn compute_required_fee(&self, fee_units: u8) -> u64 {
         let min_fee = self.state.global.min_fee;
-        if self.version == 1 { min_fee } else { min_fee.saturating_mul(fee_units.into()) }
+        if self.rules.has_fee_units { min_fee.saturating_mul(fee_units.into()) } else { min_fee }
     }
 
     /// Whether `transaction` has the fee that a trade key and an exit must have.
     fn has_exact_fee(&self, transaction: &Transaction, fee_units: u8) -> bool {
-        transaction.fee == self.compute_required_fee(if self.version > 3 { fee_units } else { 1 })
+        transaction.fee
+            == self.compute_required_fee(if self.rules.has_units_in_exact_fee { fee_units } else { 1 })
     }
 
     fn check_admission(&self, transaction: &Transaction, fee_units: u8) -> Outcome {
@@ -203,7 +205,7 @@ impl Interpreter<'_> {
                     | Instruction::RevokeTradeKey { .. }
             ),
         };
-        self.version > 1 && leaves_market && self.has_exact_fee(transaction, fee_units)
+        self.rules.has_exits && leaves_market && self.has_exact_fee(transaction, fee_units)
     }
 
     fn run_instruction(&mut self, transaction: &Transaction, instruction: &Instruction) -> Outcome {

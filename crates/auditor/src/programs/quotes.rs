@@ -19,10 +19,10 @@ impl Interpreter<'_> {
         let mut context = self.get_market_context(market_id)?;
         let (seat_index, seat) = context.find_seat(sender)?;
         require_condition(!seat.is_frozen() || quotes.is_empty(), Code::Frozen)?;
-        let result = if context.version == 1 {
-            replace_atomically(&mut context, seat_index, quotes).map(|()| Code::Applied)
-        } else {
+        let result = if context.rules.replaces_quotes_individually {
             replace_individually(&mut context, seat_index, quotes)
+        } else {
+            replace_atomically(&mut context, seat_index, quotes).map(|()| Code::Applied)
         };
         match result {
             Ok(first_skip_code) => self.receipt_index = first_skip_code as u16,
