@@ -17,7 +17,7 @@ const CREATION_TIME: u8 = 1;
 #[derive(Clone, Copy, PartialEq)]
 enum Start {
     /// A chosen id starts at index 0.
-    LogStart,
+    IndexZero,
     /// The caller stores any position that a node reports, before the id's first use.
     Stored,
     /// The caller asks a node again after it has lost the stored position.
@@ -124,7 +124,7 @@ impl State {
 
     fn list_start_positions(&self, start: Start) -> Vec<usize> {
         let is_possible = |&index: &usize| match start {
-            Start::LogStart => index == 0,
+            Start::IndexZero => index == 0,
             Start::Stored | Start::Imported { .. } => self.stored_position == Some(Some(index)),
             Start::Recreated => true,
             Start::CreationTime { hashes_record, refuses_future_time } => {
@@ -216,7 +216,7 @@ fn search_states(start: Start) -> Result<HashSet<State>, Violation> {
 #[test]
 fn each_documented_start_pays_at_most_once() {
     for start in [
-        Start::LogStart,
+        Start::IndexZero,
         Start::Stored,
         Start::CreationTime { hashes_record: true, refuses_future_time: true },
         Start::GatewayIndex { is_honest: true, is_complete: true },
