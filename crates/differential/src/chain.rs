@@ -1,8 +1,8 @@
 //! A test chain: its genesis, its keys, and the state at its tip.
 
+use std::io::Write;
 use std::sync::LazyLock;
 
-use bytemuck::Pod;
 use mesa_crypto::SigningKey;
 use mesa_types::block::MAX_SUPPORTED_RULES_VERSION;
 use mesa_types::state::{Account, Asset, Global, Market, MarketTables, StateTables, Wallet};
@@ -183,16 +183,10 @@ impl Chain {
 
     /// Encodes the state as a snapshot (specification, section 7).
     pub fn encode_snapshot(&self) -> Vec<u8> {
-        fn append_table<R: Pod>(bytes: &mut Vec<u8>, records: &[R]) {
-            bytes.extend((records.len() as u32).to_le_bytes());
-            bytes.extend_from_slice(bytemuck::cast_slice(records));
-        }
         let (tables, result) = (&self.tables, &self.result);
-        let has_trade_sequence = !tables.trade_sequences.is_empty();
-        let is_extended = has_trade_sequence || !tables.policies.is_empty() || tables.governance.is_some();
         let mut bytes = [
             &b"MESASNAP"[..],
-            &(1 + u32::from(is_extended) + u32::from(has_trade_sequence)).to_le_bytes(),
+            &tables.select_snapshot_version().to_le_bytes(),
             &CHAIN_ID.0,
             &self.slot.0.to_le_bytes(),
             &self.height.to_le_bytes(),
@@ -200,29 +194,9 @@ impl Chain {
             &result.parent_result_hash.0,
             &result.state_hash.0,
             &result.receipts_hash.0,
-            bytemuck::bytes_of(&tables.global),
         ]
         .concat();
-        append_table(&mut bytes, &tables.wallets);
-        append_table(&mut bytes, &tables.accounts);
-        append_table(&mut bytes, &tables.assets);
-        append_table(&mut bytes, &tables.holds);
-        append_table(&mut bytes, &Vec::from_iter(tables.markets.iter().map(|market| market.market)));
-        for market in &tables.markets {
-            append_table(&mut bytes, &market.seats);
-            append_table(&mut bytes, &market.orders);
-        }
-        if is_extended {
-            append_table(&mut bytes, &tables.policies);
-            let governance = tables
-                .governance
-                .as_deref()
-                .map(|record| borsh::to_vec(record).expect("writing to a Vec cannot fail"));
-            append_table(&mut bytes, &governance.unwrap_or_default());
-        }
-        if has_trade_sequence {
-            append_table(&mut bytes, &tables.trade_sequences);
-        }
+        tables.write_snapshot_body(|part| bytes.write_all(part)).expect("writing to a Vec cannot fail");
         bytes
     }
 

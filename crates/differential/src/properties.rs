@@ -3,7 +3,7 @@
 use mesa_types::block::FIRST_RULES_VERSION;
 use mesa_types::cost::EVENT_COST;
 use mesa_types::state::{StateTables, TableDelta};
-use mesa_types::{Event, ExecutedBlock, StateDelta, Transaction};
+use mesa_types::{Event, ExecutedBlock, StateDelta, TableId, Transaction};
 
 /// Asserts that `delta` lists no record that has the same value in `parent`.
 pub(crate) fn assert_minimal_delta(parent: &StateTables, delta: &StateDelta) {
@@ -12,12 +12,12 @@ pub(crate) fn assert_minimal_delta(parent: &StateTables, delta: &StateDelta) {
             assert_ne!(priors.get(*index as usize), Some(record), "the delta lists unchanged record {index}");
         }
     }
-    assert_all_changed(&parent.wallets, &delta.wallets);
-    assert_all_changed(&parent.accounts, &delta.accounts);
-    assert_all_changed(&parent.assets, &delta.assets);
-    assert_all_changed(&parent.holds, &delta.holds);
-    assert_all_changed(&parent.policies, &delta.policies);
-    assert_all_changed(&parent.trade_sequences, &delta.trade_sequences);
+    for table in TableId::ALL {
+        for (index, record) in delta.iter_records(table) {
+            let prior = parent.get_record_bytes(table, index);
+            assert_ne!(prior, Some(record), "the delta lists unchanged record {index} of {table:?}");
+        }
+    }
     assert!(
         delta.governance.is_none() || delta.governance != parent.governance,
         "the delta lists an unchanged governance record"

@@ -7,8 +7,7 @@ use mesa_crypto::{
     SignatureAssignment, SignatureCheck, VerdictScope, hash_keyed_inputs, verify_signatures_in_scope,
 };
 use mesa_ledger::{Entry, WriteSet, prefetch_following_bytes, prefetch_for_write};
-use mesa_types::block::FIRST_RULES_VERSION;
-use mesa_types::{Block, ChainId, Transaction, TransactionId};
+use mesa_types::{Block, ChainId, RuleSet, Transaction, TransactionId};
 use parking_lot::Mutex;
 
 use crate::accesses::AccessList;
@@ -292,8 +291,11 @@ impl Batch {
         let (hit_count, miss_count) = (selected_count - checks.len(), checks.len());
         // The signature checks evict the entries from the cache, so this comes first.
         let mut accesses = AccessList::new(&entries);
-        let scope =
-            if rules_version == FIRST_RULES_VERSION { VerdictScope::All } else { VerdictScope::UntilInvalid };
+        let scope = if RuleSet::from_version(rules_version).invalid_signature_ends_block {
+            VerdictScope::UntilInvalid
+        } else {
+            VerdictScope::All
+        };
         let verdicts = if checks.is_empty() { Vec::new() } else { verify(&checks, scope) };
         assert_eq!(verdicts.len(), checks.len(), "the verifier returns one verdict per signature");
         let has_invalid_signature = verdicts.contains(&false);

@@ -83,12 +83,12 @@ fn compare_delta(delta: &StateDelta, audit: &Audit) -> Result<(), String> {
         return Err("a delta whose markets are not in ascending order".into());
     }
     let mut tables = UncomparedTables(audit.result.iter_changes().collect());
-    tables.compare_table(Table::Wallets, &delta.wallets)?;
-    tables.compare_table(Table::Accounts, &delta.accounts)?;
-    tables.compare_table(Table::Assets, &delta.assets)?;
-    tables.compare_table(Table::Policies, &delta.policies)?;
-    tables.compare_table(Table::TradeSequences, &delta.trade_sequences)?;
-    tables.compare_table(Table::Holds, &delta.holds)?;
+    macro_rules! compare_global_tables {
+        ($(($variant:ident, $field:ident, $record:ty, $snapshot_version:literal))*) => {
+            $(tables.compare_table(Table::$variant, &delta.$field)?;)*
+        };
+    }
+    mesa_types::list_global_tables!(compare_global_tables);
     for (id, _) in tables.take_table(Table::Markets).into_iter().flat_map(TableChanges::iter_changed_records)
     {
         if delta.markets.binary_search_by_key(&id, |market| market.id.0).is_err() {

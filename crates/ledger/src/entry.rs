@@ -2,7 +2,7 @@
 
 use mesa_types::cost::SIGNATURE_COST;
 use mesa_types::instruction::Access;
-use mesa_types::{Code, PublicKey, Resource, Transaction, TransactionBody, TransactionId};
+use mesa_types::{Code, PublicKey, Resource, RuleSet, Transaction, TransactionBody, TransactionId};
 
 /// A well-formed transaction whose signatures are valid for the keys beside them.
 #[derive(Clone, Debug)]
@@ -54,8 +54,11 @@ impl Entry {
     /// The caller verifies its signatures, and calls
     /// [`Self::reject_signature`] if one is invalid.
     pub fn new(id: TransactionId, transaction: Transaction<'_>, rules_version: u8) -> Self {
-        let discard_cost =
-            if rules_version >= 6 { transaction.body.instruction.get_discard_cost() } else { 0 };
+        let discard_cost = if RuleSet::from_version(rules_version).has_discard_cost {
+            transaction.body.instruction.get_discard_cost()
+        } else {
+            0
+        };
         let static_cost = (transaction.compute_static_cost() + discard_cost) as u32;
         let Transaction { body, authorizations, .. } = transaction;
         let transaction = VerifiedTransaction {

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::sync::OnceLock;
 
 use bytemuck::Pod;
-use mesa_types::state::{Account, Asset, Hold, Order, Policy, Seat, StateTables, TradeSequence, Wallet};
+use mesa_types::state::{Account, Order, Seat, StateTables, Wallet};
 use mesa_types::{AccountId, AssetId, PublicKey, WalletId};
 use parking_lot::RwLock;
 use rayon::prelude::*;
@@ -104,7 +104,14 @@ macro_rules! implement_unpacked_record {
     )*};
 }
 
-implement_unpacked_record!(Asset, Hold, Order, Policy, Seat, TradeSequence);
+/// The list starts with the wallets and the accounts.
+macro_rules! implement_other_records {
+    ($wallets:tt $accounts:tt $(($variant:ident, $field:ident, $record:ty, $snapshot_version:literal))*) => {
+        implement_unpacked_record!(Order, Seat $(, $record)*);
+    };
+}
+
+mesa_types::list_global_tables!(implement_other_records);
 
 type Shard<R> = RwLock<FxHashMap<u32, R>>;
 

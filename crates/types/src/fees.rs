@@ -1,9 +1,9 @@
 //! The required fee, and the transactions that run without paying it (specification, "Fees").
 
-use crate::block::{FIRST_RULES_VERSION, LATEST_RULES_VERSION};
+use crate::block::LATEST_RULES_VERSION;
 use crate::state::{Market, Seat};
 use crate::transaction::Authorization;
-use crate::{AccountId, AssetId, Instruction, MarketId, TransactionBody};
+use crate::{AccountId, AssetId, Instruction, MarketId, RuleSet, TransactionBody};
 
 const BYTES_PER_FEE_UNIT: usize = 1024;
 const COSIGNERS_PER_FEE_UNIT: usize = 4;
@@ -38,7 +38,7 @@ impl TransactionBody {
 
     /// Returns the multiple of `min_fee` that a block of `rules_version` requires. It is below 70.
     pub fn count_fee_units(&self, rules_version: u8) -> u8 {
-        if rules_version == FIRST_RULES_VERSION {
+        if !RuleSet::from_version(rules_version).has_fee_units {
             return 1;
         }
         let body_length = 1 + borsh::object_length(self).expect("a body's length fits in usize");
@@ -58,13 +58,14 @@ impl TransactionBody {
     #[inline]
     pub fn has_exact_fee(&self, rules_version: u8, min_fee: u64) -> bool {
         self.envelope.fee == min_fee
-            || rules_version >= 4 && self.envelope.fee == self.compute_required_fee(rules_version, min_fee)
+            || RuleSet::from_version(rules_version).required_fee_is_exact
+                && self.envelope.fee == self.compute_required_fee(rules_version, min_fee)
     }
 
     /// Whether the transaction runs even if its fee cannot be paid.
     pub fn is_exit(&self, rules_version: u8, min_fee: u64) -> bool {
         self.instruction.is_exit()
-            && rules_version > FIRST_RULES_VERSION
+            && RuleSet::from_version(rules_version).has_exits
             && self.has_exact_fee(rules_version, min_fee)
     }
 
@@ -117,6 +118,7 @@ impl TransactionBody {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::block::FIRST_RULES_VERSION;
     use crate::{Envelope, Leg, PublicKey, Quote, Reference, Resource, ShortList, Side, Slot, WalletId};
 
     const FEE_ACCOUNT: AccountId = AccountId(0);

@@ -20,9 +20,11 @@ mod policy;
 pub mod predecessor;
 pub mod receipt;
 mod receipt_proof;
+mod rule_set;
 pub mod sequence;
 pub mod signing;
 pub mod state;
+pub mod tables;
 pub mod transaction;
 pub mod validator_set;
 
@@ -37,8 +39,9 @@ pub use ids::{
 pub use instruction::{Funding, Instruction, Leg, Quote, Reference, Resource, SelfTrade, Side, TimeInForce};
 pub use receipt::{Code, Event, ReceiptList, ReceiptView};
 pub use receipt_proof::{ReceiptProof, ReceiptSubtree};
+pub use rule_set::RuleSet;
 pub use sequence::{FIRST_TRADE_NONCE, SequenceId, is_trade_nonce};
 pub use signing::{PublicKey, Signature, SigningDomain, build_signed_message};
-pub use state::StateDelta;
+pub use tables::{StateDelta, TableId};
 pub use transaction::{Envelope, MalformedTransaction, Transaction, TransactionBody};
 pub use validator_set::{Member, ScheduledSet, SetOpening, SetProof, ValidatorChange, ValidatorSet};

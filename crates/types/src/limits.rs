@@ -1,9 +1,9 @@
 //! The limits on holds, markets and orders (specification, section 4).
 
+use crate::RuleSet;
+
 /// The maximum number of live holds.
 pub const MAX_LIVE_HOLDS: usize = 1 << 24;
-const MAX_LIVE_HOLDS_IN_VERSION_5: usize = 1 << 28;
-const MAX_LIVE_HOLDS_BEFORE_VERSION_5: usize = 1 << 22;
 /// The number of live holds from which the hold fee applies.
 const HOLD_FEE_THRESHOLD: usize = 1 << 18;
 /// From half of [`MAX_LIVE_HOLDS`], every wallet's hold fee doubles with each further this many holds.
@@ -19,15 +19,11 @@ pub const MAX_SEAT_ORDERS: u16 = 20_000;
 
 /// Whether an account with `account_hold_count` live holds can place another while the ledger has `live_hold_count`.
 pub fn has_hold_capacity(rules_version: u8, live_hold_count: usize, account_hold_count: u32) -> bool {
-    let account_limit = match rules_version {
-        6.. => return live_hold_count < MAX_LIVE_HOLDS,
-        5 => return live_hold_count < MAX_LIVE_HOLDS_IN_VERSION_5,
-        ..=1 => u32::MAX,
-        // The second half of the table is reserved for accounts with few holds.
-        _ if live_hold_count < MAX_LIVE_HOLDS_BEFORE_VERSION_5 / 2 => 16_384,
-        _ => 16,
-    };
-    live_hold_count < MAX_LIVE_HOLDS_BEFORE_VERSION_5 && account_hold_count < account_limit
+    let rules = RuleSet::from_version(rules_version);
+    // The second half of the table is reserved for accounts with few holds.
+    let account_limit = if live_hold_count < rules.max_live_holds / 2 { 16_384 } else { 16 };
+    live_hold_count < rules.max_live_holds
+        && (!rules.has_account_hold_limit || account_hold_count < account_limit)
 }
 
 /// Returns the multiple of `min_fee` that `lifetime_slots` of a hold require while the ledger has `live_hold_count`
@@ -38,13 +34,15 @@ pub fn count_hold_fee_units(
     wallet_hold_count: u32,
     lifetime_slots: u64,
 ) -> u64 {
-    if rules_version < 3 || live_hold_count < HOLD_FEE_THRESHOLD {
+    let rules = RuleSet::from_version(rules_version);
+    let Some(shift) = rules.hold_fee_shift.filter(|_| live_hold_count >= HOLD_FEE_THRESHOLD) else {
         return 0;
-    }
-    let wallet_factor =
-        (u64::from(wallet_hold_count) * lifetime_slots) >> if rules_version < 5 { 32 } else { 38 };
-    let excess_count =
-        live_hold_count.min(MAX_LIVE_HOLDS).checked_sub(MAX_LIVE_HOLDS / 2).filter(|_| rules_version >= 6);
+    };
+    let wallet_factor = (u64::from(wallet_hold_count) * lifetime_slots) >> shift;
+    let excess_count = live_hold_count
+        .min(MAX_LIVE_HOLDS)
+        .checked_sub(MAX_LIVE_HOLDS / 2)
+        .filter(|_| rules.has_hold_table_fee);
     wallet_factor.max(excess_count.map_or(0, |count| 2 << (count / TABLE_FEE_STEP)))
 }
 

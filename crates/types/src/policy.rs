@@ -6,7 +6,7 @@ use crate::catalog::wrap_markets_root;
 use crate::instruction::MAX_GUARDIANS;
 use crate::merkle::MerklePath;
 use crate::state::{StateCommitment, TableCommitment};
-use crate::{Hash, TransactionBody, WalletId};
+use crate::{Hash, RuleSet, TransactionBody, WalletId};
 
 /// The wallets that can replace a wallet's key.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
@@ -81,10 +81,11 @@ impl TransactionBody {
         uses_trade_key: bool,
         get_policy: impl Fn(WalletId) -> Option<Policy>,
     ) -> Option<WalletId> {
-        let is_signer = |guardian| match uses_trade_key && rules_version >= 4 {
-            true => self.is_cosigned_by(guardian),
-            false => self.is_authorized_by(guardian),
-        };
+        let is_signer =
+            |guardian| match uses_trade_key && !RuleSet::from_version(rules_version).trade_key_approves {
+                true => self.is_cosigned_by(guardian),
+                false => self.is_authorized_by(guardian),
+            };
         self.iter_signers().skip(uses_trade_key.into()).find(|wallet| {
             get_policy(*wallet)
                 .is_some_and(|policy| policy.requires_approval() && !policy.has_quorum(is_signer))

@@ -4,7 +4,7 @@ use bytemuck::{Pod, Zeroable};
 
 use crate::merkle::MerklePath;
 use crate::state::{StateCommitment, TableCommitment, Wallet};
-use crate::{Envelope, Hash, Instruction, PublicKey, Resource, TransactionBody, WalletId};
+use crate::{Envelope, Hash, Instruction, PublicKey, Resource, RuleSet, TransactionBody, WalletId};
 
 /// The first rules version with trade nonces.
 pub const TRADE_NONCE_RULES_VERSION: u8 = 5;
@@ -124,7 +124,7 @@ impl TransactionBody {
     /// Whether a block of `rules_version` takes the nonce as a trade nonce.
     #[inline]
     pub fn has_trade_nonce(&self, rules_version: u8) -> bool {
-        is_trade_nonce(self.envelope.nonce) && rules_version >= TRADE_NONCE_RULES_VERSION
+        is_trade_nonce(self.envelope.nonce) && RuleSet::from_version(rules_version).has_trade_nonces
     }
 
     /// Returns the lowest rules version that can execute the transaction. Before version 5, a trade nonce is

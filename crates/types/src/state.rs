@@ -8,7 +8,8 @@ use bytemuck::{Pod, Zeroable};
 
 pub use crate::policy::{Policy, PolicyProof};
 pub use crate::sequence::TradeSequence;
-use crate::{AccountId, AssetId, Governance, Hash, MarketId, PublicKey, ScheduledSet, Side, Slot, WalletId};
+pub use crate::tables::{StateDelta, StateTables};
+use crate::{AccountId, AssetId, Hash, MarketId, PublicKey, Side, Slot, WalletId};
 
 const _: () = assert!(cfg!(target_endian = "little"), "records are encoded in native byte order");
 
@@ -203,20 +204,6 @@ pub struct MarketTables {
     pub orders: Vec<Order>,
 }
 
-/// The whole state as plain tables: the content of a snapshot.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct StateTables {
-    pub global: Global,
-    pub wallets: Vec<Wallet>,
-    pub accounts: Vec<Account>,
-    pub assets: Vec<Asset>,
-    pub holds: Vec<Hold>,
-    pub markets: Vec<MarketTables>,
-    pub policies: Vec<Policy>,
-    pub trade_sequences: Vec<TradeSequence>,
-    pub governance: Option<Arc<Governance>>,
-}
-
 /// Records of one table, sorted by index and without repeats. Every appended index is listed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct TableDelta<R>(pub Vec<(u32, R)>);
@@ -230,6 +217,11 @@ impl<R: Pod> TableDelta<R> {
     /// Returns the records from `first_index` on.
     pub fn list_from(&self, first_index: usize) -> &[(u32, R)] {
         &self.0[self.0.partition_point(|entry| (entry.0 as usize) < first_index)..]
+    }
+
+    /// Iterates over the records, each with its index and its encoding.
+    pub fn iter_records(&self) -> impl Iterator<Item = (u32, &[u8])> {
+        self.0.iter().map(|(index, record)| (*index, bytemuck::bytes_of(record)))
     }
 
     /// Writes the records into `table`, growing it as needed.
@@ -250,46 +242,6 @@ pub struct MarketDelta {
     pub market: Market,
     pub seats: TableDelta<Seat>,
     pub orders: TableDelta<Order>,
-}
-
-/// The records that a block changed. `markets` is sorted by id.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct StateDelta {
-    pub wallets: TableDelta<Wallet>,
-    pub accounts: TableDelta<Account>,
-    pub assets: TableDelta<Asset>,
-    pub holds: TableDelta<Hold>,
-    pub markets: Vec<MarketDelta>,
-    pub policies: TableDelta<Policy>,
-    pub trade_sequences: TableDelta<TradeSequence>,
-    /// The governance record, if it changed.
-    pub governance: Option<Arc<Governance>>,
-    /// The global `min_fee`, if it changed.
-    pub min_fee: Option<u64>,
-    /// The validator set that the block scheduled, if any.
-    pub scheduled_set: Option<Arc<ScheduledSet>>,
-}
-
-impl StateTables {
-    /// Advances the tables by one block.
-    pub fn apply_delta(&mut self, delta: &StateDelta) {
-        delta.wallets.apply_to(&mut self.wallets);
-        delta.accounts.apply_to(&mut self.accounts);
-        delta.assets.apply_to(&mut self.assets);
-        delta.holds.apply_to(&mut self.holds);
-        delta.policies.apply_to(&mut self.policies);
-        delta.trade_sequences.apply_to(&mut self.trade_sequences);
-        self.governance = delta.governance.clone().or(self.governance.take());
-        self.global.min_fee = delta.min_fee.unwrap_or(self.global.min_fee);
-        for changes in &delta.markets {
-            self.markets
-                .resize_with(self.markets.len().max(changes.id.to_index() + 1), MarketTables::default);
-            let tables = &mut self.markets[changes.id.to_index()];
-            tables.market = changes.market;
-            changes.seats.apply_to(&mut tables.seats);
-            changes.orders.apply_to(&mut tables.orders);
-        }
-    }
 }
 
 /// `commit(table)`: a table's length and Merkle root.

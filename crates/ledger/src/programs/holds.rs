@@ -13,7 +13,7 @@ impl Context<'_> {
     /// `expiry_slot` is not below the block's slot.
     fn check_lifetime(&self, expiry_slot: Slot) -> Result<(), Code> {
         let is_within_limit = expiry_slot.0 - self.slot.0 <= MAX_HOLD_LIFETIME_SLOTS;
-        require_condition(is_within_limit || self.is_version_1(), Code::InvalidParameter)
+        require_condition(is_within_limit || !self.rules.has_hold_lifetime_limit, Code::InvalidParameter)
     }
 
     fn check_hold_fee(&self, holds: &Holds, payer: WalletId, lifetime_slots: u64) -> Result<(), Code> {

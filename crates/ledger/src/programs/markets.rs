@@ -37,7 +37,7 @@ impl<'a> Context<'a> {
     }
 
     pub(super) fn is_suspended(&self, book: &Book, seat_index: u32) -> bool {
-        !self.is_version_1() && book.get_seat(seat_index).is_cancel_due(self.slot)
+        self.rules.has_suspension && book.get_seat(seat_index).is_cancel_due(self.slot)
     }
 
     /// Whether the market has room for `quote`, or an order that `quote` can evict.
@@ -47,7 +47,7 @@ impl<'a> Context<'a> {
                 Side::Buy => quote.price > candidate.price,
                 Side::Sell => quote.price < candidate.price,
             };
-            !self.is_version_1() && (candidate.get_side() != quote.side || has_better_price)
+            self.rules.has_eviction && (candidate.get_side() != quote.side || has_better_price)
         })
     }
 
@@ -159,8 +159,8 @@ impl<'a> Context<'a> {
         require_condition(funds >= requirement, Code::InsufficientFunds)?;
         let staleness = self.get_staleness();
         if time_in_force == TimeInForce::PostOnly && find_crossed_order(book, &quote).is_some() {
-            require_condition(!self.is_before_version_4(), Code::WouldCross)?;
-            matching::check_only_stale_crossed(book, staleness, &quote, self.rules_version)?;
+            require_condition(self.rules.removes_stale_orders, Code::WouldCross)?;
+            matching::check_only_stale_crossed(book, staleness, &quote, self.rules.max_post_only_steps)?;
         } else if time_in_force == TimeInForce::Fok {
             let can_fill = matching::can_fill_quote(book, staleness, self.get_sender(), &quote, self_trade);
             require_condition(can_fill, Code::NotFilled)?;
@@ -254,7 +254,7 @@ impl<'a> Context<'a> {
         // Otherwise orders that are due for cancellation could be filled again.
         let has_stale_orders =
             self.is_suspended(&book, seat_index) && book.get_seat(seat_index).order_count > 0;
-        require_condition(self.is_before_version_4() || !has_stale_orders, Code::SeatSuspended)?;
+        require_condition(!self.rules.removes_stale_orders || !has_stale_orders, Code::SeatSuspended)?;
         book.update_seat(seat_index, |seat| seat.cancel_at_slot = cancel_at_slot);
         Ok(())
     }

@@ -11,10 +11,8 @@ use crate::book::Book;
 /// The maximum number of resting orders that one order fills, cancels or expires, and of stale orders that one
 /// `replace_quotes` cancels.
 pub(super) const MAX_MATCH_STEPS: usize = 4096;
-/// The same for a fill-or-kill order, which reads them even if it fails, and for a post-only order before version 6.
+/// The same for a fill-or-kill order, which reads them even if it fails.
 const MAX_PREVIEW_STEPS: usize = 256;
-/// A post-only order has no discard cost, so it reads few orders.
-const MAX_POST_ONLY_STEPS: usize = 16;
 
 /// Decides which resting orders are stale, and can no longer be filled.
 #[derive(Clone, Copy)]
@@ -130,9 +128,8 @@ pub(super) fn check_only_stale_crossed(
     book: &Book,
     staleness: Staleness,
     quote: &Quote,
-    rules_version: u8,
+    max_steps: usize,
 ) -> Result<(), Code> {
-    let max_steps = if rules_version < 6 { MAX_PREVIEW_STEPS } else { MAX_POST_ONLY_STEPS };
     iter_crossed_orders(book, quote).enumerate().try_for_each(|(index, order)| {
         require_condition(index < max_steps, Code::LimitExceeded)?;
         require_condition(staleness.is_stale(book, &order), Code::WouldCross)

@@ -14,13 +14,12 @@ mod quotes;
 mod registry;
 mod version_1;
 
-use mesa_types::block::FIRST_RULES_VERSION;
 use mesa_types::cost::EVENT_COST;
 use mesa_types::receipt::BalanceChange;
 use mesa_types::state::{Account, Wallet};
 use mesa_types::{
-    AccountId, AssetId, BlockHeader, BlockId, Code, Event, Funding, Instruction, ReceiptList, Resource, Slot,
-    TransactionId, WalletId,
+    AccountId, AssetId, BlockHeader, BlockId, Code, Event, Funding, Instruction, ReceiptList, Resource,
+    RuleSet, Slot, TransactionId, WalletId,
 };
 
 pub use self::governance::check_approval;
@@ -140,8 +139,15 @@ impl State {
     ) -> Result<Option<&'a VerifiedTransaction>, Failure> {
         let transaction = entry.transaction.as_ref().map_err(|(code, _)| *code)?;
         let BlockHeader { slot, rules_version, .. } = *header;
-        let mut context =
-            Context { state: self, slot, rules_version, transaction, output, event_limit: usize::MAX };
+        let mut context = Context {
+            state: self,
+            slot,
+            rules_version,
+            rules: RuleSet::from_version(rules_version),
+            transaction,
+            output,
+            event_limit: usize::MAX,
+        };
         let sender = context.check_rejection()?;
         context.consume_nonce();
         context.check_approvals(&sender)?;
@@ -153,7 +159,8 @@ impl State {
 
     /// Runs the end-of-block steps and appends the block receipt.
     pub fn finish_block(&mut self, header: &BlockHeader, block_id: BlockId, output: &mut ExecutionOutput) {
-        let (slot, clears_due_cancels) = (header.slot, header.rules_version == FIRST_RULES_VERSION);
+        let (slot, clears_due_cancels) =
+            (header.slot, !RuleSet::from_version(header.rules_version).has_suspension);
         let expired: Vec<_> =
             self.holds.get_mut().iter_expired(slot).take(MAX_EXPIRED_HOLDS_PER_BLOCK).collect();
         let treasury = (output.fee_total > 0).then_some(self.global.treasury);
@@ -242,6 +249,7 @@ struct Context<'a> {
     state: &'a State,
     slot: Slot,
     rules_version: u8,
+    rules: &'static RuleSet,
     transaction: &'a VerifiedTransaction,
     output: &'a mut ExecutionOutput,
     /// The transaction fails if it has more events. Only an atomic batch has a limit.
@@ -321,16 +329,8 @@ impl Context<'_> {
         Ok(Completion::Applied)
     }
 
-    fn is_version_1(&self) -> bool {
-        self.rules_version == FIRST_RULES_VERSION
-    }
-
-    fn is_before_version_4(&self) -> bool {
-        self.rules_version < 4
-    }
-
     fn get_staleness(&self) -> matching::Staleness {
-        matching::Staleness { slot: self.slot, includes_suspended_seats: !self.is_before_version_4() }
+        matching::Staleness { slot: self.slot, includes_suspended_seats: self.rules.removes_stale_orders }
     }
 
     fn get_sender(&self) -> WalletId {

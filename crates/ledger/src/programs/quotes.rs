@@ -33,7 +33,7 @@ impl Context<'_> {
         let book = &mut *self.lock_book(market)?;
         let seat_index = self.find_seat(book)?;
         require_condition(quotes.is_empty() || !book.get_seat(seat_index).is_frozen(), Code::Frozen)?;
-        if self.is_version_1() {
+        if !self.rules.skips_quotes {
             return self.replace_quotes_atomically(book, seat_index, quotes);
         }
         let is_suspended = self.is_suspended(book, seat_index);
@@ -74,7 +74,7 @@ impl Context<'_> {
 
     /// Whether a quote that crosses `order` cancels it.
     fn is_removable(&self, book: &Book, order: &Order) -> bool {
-        !self.is_before_version_4() && self.get_staleness().is_stale(book, order)
+        self.rules.removes_stale_orders && self.get_staleness().is_stale(book, order)
     }
 
     /// Checks that a valid `quote` can rest in the current state.

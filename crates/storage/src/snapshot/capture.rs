@@ -3,16 +3,17 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use mesa_memory::Record;
-use mesa_types::Governance;
 use mesa_types::state::{Global, Market};
+use mesa_types::tables::{
+    SnapshotSection, encode_governance, iter_snapshot_sections, select_snapshot_version,
+};
+use mesa_types::{Governance, TableId};
 
 use super::diff::{DiffParent, DiffWriter, SnapshotSink};
-use super::file::{EXTENDED_VERSION, TRADE_SEQUENCE_VERSION, encode_governance, select_version};
 use crate::background::{PacedWriter, StopSignal};
 use crate::error::Result;
 use crate::state::BaseState;
-use crate::state::table::{CapturedTable, Table};
+use crate::state::table::CapturedTable;
 use crate::{SnapshotHeader, SnapshotSidecar};
 
 /// A snapshot that is fixed but not written yet. The tables hold the rest of it.
@@ -24,11 +25,11 @@ pub(crate) struct SnapshotCapture {
     pub must_be_full: bool,
     global: Global,
     governance: Option<Arc<Governance>>,
-    policy_count: u32,
-    trade_sequence_count: u32,
     markets: Vec<Market>,
-    /// The record count of each captured table, in file order.
-    table_lengths: Vec<u32>,
+    /// The record count of each global table.
+    table_lengths: [u32; TableId::ALL.len()],
+    /// The numbers of seats and orders of each market.
+    book_lengths: Vec<[u32; 2]>,
 }
 
 impl SnapshotCapture {
@@ -38,16 +39,8 @@ impl SnapshotCapture {
         sidecar: SnapshotSidecar,
         must_be_full: bool,
     ) -> Self {
-        let mut table_lengths = vec![
-            state.wallets.start_capture(),
-            state.accounts.start_capture(),
-            state.assets.start_capture(),
-            state.holds.start_capture(),
-        ];
         let markets: Vec<_> = (0..).map_while(|index| state.markets.get_record(index)).collect();
-        for book in state.list_books(markets.len()) {
-            table_lengths.extend([book.seats.start_capture(), book.orders.start_capture()]);
-        }
+        let books = state.list_books(markets.len());
         Self {
             header,
             sidecar,
@@ -55,18 +48,18 @@ impl SnapshotCapture {
             must_be_full,
             global: *state.global.read(),
             governance: state.governance.read().clone(),
-            policy_count: state.policies.start_capture(),
-            trade_sequence_count: state.trade_sequences.start_capture(),
             markets,
-            table_lengths,
+            table_lengths: TableId::ALL.map(|table| state.get_table(table).start_capture()),
+            book_lengths: books
+                .iter()
+                .map(|book| [book.seats.start_capture(), book.orders.start_capture()])
+                .collect(),
         }
     }
 
     /// Calls `visit` with each captured table.
     pub fn visit_tables(&self, state: &BaseState, mut visit: impl FnMut(&dyn CapturedTable)) {
-        let BaseState { wallets, accounts, assets, holds, policies, trade_sequences, .. } = state;
-        let tables: [&dyn CapturedTable; 6] = [wallets, accounts, assets, holds, policies, trade_sequences];
-        tables.into_iter().for_each(&mut visit);
+        TableId::ALL.into_iter().for_each(|table| visit(state.get_table(table)));
         for book in state.list_books(self.markets.len()) {
             visit(&book.seats);
             visit(&book.orders);
@@ -74,11 +67,7 @@ impl SnapshotCapture {
     }
 
     fn select_version(&self) -> u32 {
-        select_version(
-            self.policy_count as usize,
-            self.governance.as_deref(),
-            self.trade_sequence_count as usize,
-        )
+        select_snapshot_version(self.governance.is_some(), |table| self.table_lengths[table as usize] > 0)
     }
 
     /// Writes the snapshot file, as a diff if it has a `parent`.
@@ -99,32 +88,32 @@ impl SnapshotCapture {
         let version = self.select_version();
         writer.append_bytes(&self.header.encode(version))?;
         writer.append_bytes(bytemuck::bytes_of(&self.global))?;
-        let (lengths, market_lengths) = self.table_lengths.split_at(4);
-        copy_table(&state.wallets, lengths[0], writer)?;
-        copy_table(&state.accounts, lengths[1], writer)?;
-        copy_table(&state.assets, lengths[2], writer)?;
-        copy_table(&state.holds, lengths[3], writer)?;
-        writer.start_table(self.markets.len() as u32)?;
-        writer.append_bytes(bytemuck::cast_slice(&self.markets))?;
-        for (book, lengths) in state.list_books(self.markets.len()).iter().zip(market_lengths.chunks(2)) {
-            copy_table(&book.seats, lengths[0], writer)?;
-            copy_table(&book.orders, lengths[1], writer)?;
-        }
-        if version >= EXTENDED_VERSION {
-            copy_table(&state.policies, self.policy_count, writer)?;
-            let governance = encode_governance(self.governance.as_deref());
-            writer.start_table(governance.len() as u32)?;
-            writer.append_bytes(&governance)?;
-        }
-        if version >= TRADE_SEQUENCE_VERSION {
-            copy_table(&state.trade_sequences, self.trade_sequence_count, writer)?;
+        for section in iter_snapshot_sections(version) {
+            match section {
+                SnapshotSection::Table(table) => {
+                    copy_table(state.get_table(table), self.table_lengths[table as usize], writer)?
+                }
+                SnapshotSection::Markets => {
+                    writer.start_table(self.markets.len() as u32)?;
+                    writer.append_bytes(bytemuck::cast_slice(&self.markets))?;
+                    for (book, lengths) in state.list_books(self.markets.len()).iter().zip(&self.book_lengths)
+                    {
+                        copy_table(&book.seats, lengths[0], writer)?;
+                        copy_table(&book.orders, lengths[1], writer)?;
+                    }
+                }
+                SnapshotSection::Governance => {
+                    let governance = encode_governance(self.governance.as_deref());
+                    writer.start_table(governance.len() as u32)?;
+                    writer.append_bytes(&governance)?;
+                }
+            }
         }
         Ok(())
     }
 }
 
-fn copy_table<R: Record>(table: &Table<R>, record_count: u32, writer: &mut impl SnapshotSink) -> Result<()> {
+fn copy_table(table: &dyn CapturedTable, record_count: u32, writer: &mut impl SnapshotSink) -> Result<()> {
     writer.start_table(record_count)?;
-    std::iter::from_fn(|| table.copy_next_chunk())
-        .try_for_each(|chunk| writer.append_bytes(bytemuck::cast_slice(&chunk)))
+    table.write_capture(&mut |bytes| writer.append_bytes(bytes))
 }

@@ -6,11 +6,9 @@ use std::path::Path;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytemuck::Pod;
 use mesa_memory::{PackedRecords, PackedTables, Record};
-use mesa_types::state::{
-    Account, Asset, Global, Hold, Market, MarketTables, Order, Policy, Seat, StateTables, TradeSequence,
-    Wallet,
-};
-use mesa_types::{BlockId, BlockResult, ChainId, Genesis, Governance, Hash, Slot};
+use mesa_types::state::{Global, Market, MarketTables, Order, Seat, StateTables};
+use mesa_types::tables::{MAX_SNAPSHOT_VERSION, SnapshotSection, iter_snapshot_sections};
+use mesa_types::{BlockId, BlockResult, ChainId, Genesis, Governance, Hash, Slot, TableId};
 
 use super::content::SnapshotContent;
 use super::diff::DIFF_MAGIC;
@@ -19,10 +17,6 @@ use crate::files::{NamedFile, check_version, encode};
 
 const MAGIC: [u8; 8] = *b"MESASNAP";
 const BASE_VERSION: u32 = 1;
-/// The version that ends with the policies and the governance record.
-pub(super) const EXTENDED_VERSION: u32 = 2;
-/// The version in which the trade sequences follow those.
-pub(super) const TRADE_SEQUENCE_VERSION: u32 = 3;
 pub(super) const HEADER_BYTES: usize = 188;
 pub(super) const FIRST_TABLE_OFFSET: u64 = (HEADER_BYTES + size_of::<Global>()) as u64;
 
@@ -96,26 +90,7 @@ impl SnapshotHeader {
 }
 
 fn check_snapshot_version(path: &Path, version: u32) -> Result<()> {
-    check_version(path, version.clamp(BASE_VERSION, TRADE_SEQUENCE_VERSION), version)
-}
-
-/// Returns the lowest format version that can hold a state.
-pub(super) fn select_version(
-    policy_count: usize,
-    governance: Option<&Governance>,
-    trade_sequence_count: usize,
-) -> u32 {
-    if trade_sequence_count > 0 {
-        TRADE_SEQUENCE_VERSION
-    } else if policy_count == 0 && governance.is_none() {
-        BASE_VERSION
-    } else {
-        EXTENDED_VERSION
-    }
-}
-
-pub(super) fn encode_governance(governance: Option<&Governance>) -> Vec<u8> {
-    governance.map(encode).unwrap_or_default()
+    check_version(path, version.clamp(BASE_VERSION, MAX_SNAPSHOT_VERSION), version)
 }
 
 /// The state after one block.
@@ -166,30 +141,34 @@ impl Snapshot {
 
     /// Reads what follows the accounts.
     fn read_later_tables(mut reader: SnapshotReader, path: &Path) -> Result<StateTables> {
-        let mut tables = StateTables {
-            assets: reader.read_table()?,
-            holds: reader.read_table()?,
-            ..StateTables::default()
-        };
-        for market in reader.read_table::<Market>()? {
-            tables.markets.push(MarketTables {
-                market,
-                seats: reader.read_table()?,
-                orders: reader.read_table()?,
-            });
-        }
-        if reader.version >= EXTENDED_VERSION {
-            tables.policies = reader.read_table()?;
-            let bytes = reader.read_table()?;
-            if !bytes.is_empty() {
-                let governance = borsh::from_slice::<Governance>(&bytes).map_err(|error| {
-                    StorageError::from_corruption(path, format!("the governance record is invalid: {error}"))
-                })?;
-                tables.governance = Some(governance.into());
+        let mut tables = StateTables::default();
+        for section in iter_snapshot_sections(reader.version) {
+            match section {
+                SnapshotSection::Table(TableId::Wallets | TableId::Accounts) => {}
+                SnapshotSection::Table(table) => {
+                    let record_count = reader.read_records::<u32>(1)?[0] as usize;
+                    let start = reader.advance_offset(record_count * table.get_record_size())?;
+                    reader.file.read_into(tables.reset_table(table, record_count), start)?;
+                }
+                SnapshotSection::Markets => {
+                    for market in reader.read_table::<Market>()? {
+                        let (seats, orders) = (reader.read_table()?, reader.read_table()?);
+                        tables.markets.push(MarketTables { market, seats, orders });
+                    }
+                }
+                SnapshotSection::Governance => {
+                    let bytes = reader.read_table()?;
+                    if !bytes.is_empty() {
+                        let governance = borsh::from_slice::<Governance>(&bytes).map_err(|error| {
+                            StorageError::from_corruption(
+                                path,
+                                format!("the governance record is invalid: {error}"),
+                            )
+                        })?;
+                        tables.governance = Some(governance.into());
+                    }
+                }
             }
-        }
-        if reader.version >= TRADE_SEQUENCE_VERSION {
-            tables.trade_sequences = reader.read_table()?;
         }
         reader.check_end()?;
         Ok(tables)
@@ -197,14 +176,15 @@ impl Snapshot {
 
     /// Checks that the file at `path` has the length that its table lengths imply, and returns that.
     pub(crate) fn check_length(path: &Path) -> Result<u64> {
-        Ok(Self::locate_trade_sequences(path)?.end)
+        Ok(Self::locate_table(path, TableId::Wallets)?.1)
     }
 
-    /// Returns the byte range of the trade sequences, which end the file at `path`.
-    pub(super) fn locate_trade_sequences(path: &Path) -> Result<Range<u64>> {
+    /// Returns the byte range of the records of `table` in the file at `path`, and the length of that file.
+    pub(super) fn locate_table(path: &Path, table: TableId) -> Result<(Range<u64>, u64)> {
         let mut reader = SnapshotReader::open(path)?;
         reader.read_header()?;
-        Self::check_layout(&mut reader)
+        let range = Self::check_layout(&mut reader)?.get(table as usize).cloned();
+        Ok((range.unwrap_or(reader.length..reader.length), reader.length))
     }
 
     /// Returns the offset of the records of each table, and of the governance record.
@@ -216,7 +196,7 @@ impl Snapshot {
 
     /// Whether the file at `path` has the layout of a known version, whatever version its header names.
     pub(crate) fn has_known_layout(path: &Path) -> Result<bool> {
-        for version in BASE_VERSION..=TRADE_SEQUENCE_VERSION {
+        for version in BASE_VERSION..=MAX_SNAPSHOT_VERSION {
             match Self::check_layout(&mut SnapshotReader { version, ..SnapshotReader::open(path)? }) {
                 Err(error) if error.is_damage() => {}
                 result => return result.map(|_| true),
@@ -225,24 +205,27 @@ impl Snapshot {
         Ok(false)
     }
 
-    fn check_layout(reader: &mut SnapshotReader) -> Result<Range<u64>> {
+    /// Returns the byte range of the records of each global table that the file has.
+    fn check_layout(reader: &mut SnapshotReader) -> Result<Vec<Range<u64>>> {
         reader.offset = FIRST_TABLE_OFFSET;
-        reader.skip_table::<Wallet>()?;
-        reader.skip_table::<Account>()?;
-        reader.skip_table::<Asset>()?;
-        reader.skip_table::<Hold>()?;
-        for _ in 0..reader.skip_table::<Market>()? {
-            reader.skip_table::<Seat>()?;
-            reader.skip_table::<Order>()?;
+        let mut ranges = Vec::new();
+        for section in iter_snapshot_sections(reader.version) {
+            match section {
+                SnapshotSection::Table(table) => {
+                    let start = reader.offset + size_of::<u32>() as u64;
+                    reader.skip_table(table.get_record_size())?;
+                    ranges.push(start..reader.offset);
+                }
+                SnapshotSection::Markets => {
+                    for _ in 0..reader.skip_table(size_of::<Market>())? {
+                        reader.skip_table(size_of::<Seat>())?;
+                        reader.skip_table(size_of::<Order>())?;
+                    }
+                }
+                SnapshotSection::Governance => _ = reader.skip_table(1)?,
+            }
         }
-        if reader.version >= EXTENDED_VERSION {
-            reader.skip_table::<Policy>()?;
-            reader.skip_table::<u8>()?;
-        }
-        let has_sequences = reader.version >= TRADE_SEQUENCE_VERSION;
-        let sequence_count = if has_sequences { reader.skip_table::<TradeSequence>()? } else { 0 };
-        reader.check_end()?;
-        Ok(reader.length - u64::from(sequence_count) * size_of::<TradeSequence>() as u64..reader.length)
+        reader.check_end().map(|()| ranges)
     }
 
     /// Replaces the file at `path`, atomically and durably.
@@ -253,35 +236,10 @@ impl Snapshot {
             offset += bytes.len() as u64;
             file.write_at(bytes, offset - bytes.len() as u64)
         };
-        let tables = &self.tables;
-        let markets: Vec<Market> = tables.markets.iter().map(|tables| tables.market).collect();
-        let version =
-            select_version(tables.policies.len(), tables.governance.as_deref(), tables.trade_sequences.len());
-        append(&self.header.encode(version))?;
-        append(bytemuck::bytes_of(&tables.global))?;
-        write_table(&tables.wallets, &mut append)?;
-        write_table(&tables.accounts, &mut append)?;
-        write_table(&tables.assets, &mut append)?;
-        write_table(&tables.holds, &mut append)?;
-        write_table(&markets, &mut append)?;
-        for market in &tables.markets {
-            write_table(&market.seats, &mut append)?;
-            write_table(&market.orders, &mut append)?;
-        }
-        if version >= EXTENDED_VERSION {
-            write_table(&tables.policies, &mut append)?;
-            write_table(&encode_governance(tables.governance.as_deref()), &mut append)?;
-        }
-        if version >= TRADE_SEQUENCE_VERSION {
-            write_table(&tables.trade_sequences, &mut append)?;
-        }
+        append(&self.header.encode(self.tables.select_snapshot_version()))?;
+        self.tables.write_snapshot_body(append)?;
         file.publish_file(path).map(drop)
     }
-}
-
-fn write_table<R: Pod>(records: &[R], append: &mut impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
-    append(&(records.len() as u32).to_le_bytes())?;
-    append(bytemuck::cast_slice(records))
 }
 
 struct SnapshotReader {
@@ -317,10 +275,10 @@ impl SnapshotReader {
     }
 
     /// Skips a table and returns its record count.
-    fn skip_table<R>(&mut self) -> Result<u32> {
+    fn skip_table(&mut self, record_size: usize) -> Result<u32> {
         let record_count = self.read_records::<u32>(1)?[0];
         self.table_offsets.push(self.offset);
-        self.offset += u64::from(record_count) * size_of::<R>() as u64;
+        self.offset += u64::from(record_count) * record_size as u64;
         Ok(record_count)
     }
 

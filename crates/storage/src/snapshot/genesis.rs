@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytemuck::Pod;
 use mesa_types::state::{Account, TradeSequence, Wallet};
-use mesa_types::{AccountId, FIRST_TRADE_NONCE, SequenceId, WalletId};
+use mesa_types::{AccountId, FIRST_TRADE_NONCE, SequenceId, TableId, WalletId};
 use rustc_hash::FxHashMap;
 
 use super::file::FIRST_TABLE_OFFSET;
@@ -22,8 +22,9 @@ const TABLE_LENGTH_BYTES: u64 = size_of::<u32>() as u64;
 /// The file has no checksums, so they are computed while it is verified, and each read is compared with them.
 pub struct GenesisSnapshot {
     file: NamedFile,
-    /// The byte range of the trade sequences, which end the file.
+    /// The byte range of the trade sequences.
     trade_sequence_range: Range<u64>,
+    file_length: u64,
     /// Those records have no order, so the first lookup reads them all.
     trade_nonces: OnceLock<FxHashMap<WalletId, u64>>,
     page_checksums: Arc<OnceLock<Result<Vec<u32>>>>,
@@ -70,9 +71,11 @@ impl GenesisSnapshot {
             );
             return Err(StorageError::from_corruption(path, reason));
         }
+        let (trade_sequence_range, file_length) = Snapshot::locate_table(path, TableId::TradeSequences)?;
         let snapshot = Self {
             file,
-            trade_sequence_range: Snapshot::locate_trade_sequences(path)?,
+            trade_sequence_range,
+            file_length,
             trade_nonces: OnceLock::new(),
             page_checksums: Arc::default(),
             table_lengths: OnceLock::new(),
@@ -143,7 +146,7 @@ impl GenesisSnapshot {
     fn read_bytes(&self, range: Range<u64>) -> Result<Vec<u8>> {
         let page_checksums = self.page_checksums.wait().as_ref().map_err(Clone::clone)?;
         let start = range.start - range.start % PAGE_BYTES;
-        let end = range.end.next_multiple_of(PAGE_BYTES).min(self.trade_sequence_range.end);
+        let end = range.end.next_multiple_of(PAGE_BYTES).min(self.file_length);
         let mut bytes = vec![0; (end - start) as usize];
         self.file.read_into(&mut bytes, start)?;
         for (page, index) in bytes.chunks(PAGE_BYTES as usize).zip((start / PAGE_BYTES) as usize..) {

@@ -13,14 +13,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use mesa_memory::PackedTables;
-use mesa_types::state::{Account, Asset, Global, Hold, Market, Order, Policy, Seat, TradeSequence, Wallet};
-use mesa_types::{Governance, MarketId, StateDelta, WalletId};
+use mesa_types::state::{Global, Market, Order, Seat};
+use mesa_types::{Governance, MarketId, StateDelta, TableId, WalletId};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 
 use self::indexes::{ClientOrderIndex, HoldIndex, OrderIndex, SeatIndex};
 use self::shared_vector::SharedVector;
-use self::table::Table;
+use self::table::{CapturedTable, Table};
 use self::table_index::TableIndex;
 
 /// The tables of one market.
@@ -44,28 +44,68 @@ impl Book {
     }
 }
 
+/// The list starts with the wallets and the accounts, which are loaded in packed form.
+macro_rules! define_global_tables {
+    ($wallets:tt $accounts:tt $(($variant:ident, $field:ident, $record:ty, $snapshot_version:literal))*) => {
+        /// One table for each [`TableId`].
+        pub(crate) struct GlobalTables {
+            pub wallets: Table<mesa_types::state::Wallet>,
+            pub accounts: Table<mesa_types::state::Account>,
+            $(pub $field: Table<$record>,)*
+        }
+
+        impl GlobalTables {
+            /// Returns the tables, and the state that they were copied from.
+            fn new(PackedTables { wallets, accounts, others }: PackedTables) -> (Self, mesa_types::state::StateTables) {
+                let (wallets, accounts) = (Table::from_packed(wallets), Table::from_packed(accounts));
+                (Self { wallets, accounts, $($field: Table::new(&others.$field),)* }, others)
+            }
+
+            pub fn get_table(&self, table: TableId) -> &dyn CapturedTable {
+                match table {
+                    TableId::Wallets => &self.wallets,
+                    TableId::Accounts => &self.accounts,
+                    $(TableId::$variant => &self.$field,)*
+                }
+            }
+
+            fn apply_delta(&self, delta: &StateDelta) {
+                self.wallets.apply_delta(&delta.wallets);
+                self.accounts.apply_delta(&delta.accounts);
+                $(self.$field.apply_delta(&delta.$field);)*
+            }
+        }
+    };
+}
+
+mesa_types::list_global_tables!(define_global_tables);
+
 /// The state after a finalized block. One thread advances it in place while views read it. That is consistent because
 /// it never passes an open view, and a view takes each record that changed since it was opened from a block's delta.
 pub(crate) struct BaseState {
     height: AtomicU64,
     pub global: RwLock<Global>,
     pub governance: RwLock<Option<Arc<Governance>>>,
-    pub policies: Table<Policy>,
-    pub trade_sequences: Table<TradeSequence>,
+    tables: GlobalTables,
     /// The index of each record in `trade_sequences`, which never changes.
     trade_sequence_indexes: RwLock<FxHashMap<WalletId, u32>>,
-    pub wallets: Table<Wallet>,
-    pub accounts: Table<Account>,
-    pub assets: Table<Asset>,
-    pub holds: Table<Hold>,
     hold_index: TableIndex<HoldIndex>,
     pub markets: SharedVector<Market>,
     /// By market id. A market that is only confirmed has empty tables.
     books: RwLock<Vec<Arc<Book>>>,
 }
 
+impl std::ops::Deref for BaseState {
+    type Target = GlobalTables;
+
+    fn deref(&self) -> &GlobalTables {
+        &self.tables
+    }
+}
+
 impl BaseState {
-    pub fn new(height: u64, PackedTables { wallets, accounts, others: tables }: PackedTables) -> Self {
+    pub fn new(height: u64, packed: PackedTables) -> Self {
+        let (global_tables, tables) = GlobalTables::new(packed);
         let markets = SharedVector::new(&Vec::from_iter(tables.markets.iter().map(|tables| tables.market)));
         let books = tables.markets.into_iter().map(|tables| Book::new(height, tables.seats, tables.orders));
         let sequence_wallets = tables.trade_sequences.iter().map(|sequence| sequence.wallet);
@@ -73,14 +113,9 @@ impl BaseState {
             height: height.into(),
             global: tables.global.into(),
             governance: tables.governance.into(),
-            policies: Table::new(&tables.policies),
+            tables: global_tables,
             trade_sequence_indexes: RwLock::new(sequence_wallets.zip(0..).collect()),
-            trade_sequences: Table::new(&tables.trade_sequences),
-            wallets: Table::from_packed(wallets),
-            accounts: Table::from_packed(accounts),
-            assets: Table::new(&tables.assets),
             hold_index: TableIndex::new(height, &tables.holds),
-            holds: Table::new(&tables.holds),
             markets,
             books: RwLock::new(books.collect()),
         }
@@ -117,15 +152,10 @@ impl BaseState {
         if delta.governance.is_some() {
             self.governance.write().clone_from(&delta.governance);
         }
-        self.policies.apply_delta(&delta.policies);
         for (index, sequence) in delta.trade_sequences.list_from(self.trade_sequences.get_length()) {
             self.trade_sequence_indexes.write().insert(sequence.wallet, *index);
         }
-        self.trade_sequences.apply_delta(&delta.trade_sequences);
-        self.wallets.apply_delta(&delta.wallets);
-        self.accounts.apply_delta(&delta.accounts);
-        self.assets.apply_delta(&delta.assets);
-        self.holds.apply_delta(&delta.holds);
+        self.tables.apply_delta(delta);
         self.hold_index.mark_changes(height, &delta.holds, &self.holds);
         for changes in &delta.markets {
             let book = self.get_book(changes.id).expect("a confirmed market has tables");

@@ -5,6 +5,7 @@ use mesa_types::state::TableDelta;
 use parking_lot::Mutex;
 
 use super::shared_vector::SharedVector;
+use crate::error::Result;
 
 /// The number of records that one call to [`Table::copy_next_chunk`] returns.
 const CHUNK_RECORDS: usize = 4096;
@@ -98,6 +99,10 @@ impl<R: Record> Table<R> {
 pub(crate) trait CapturedTable {
     /// Returns the length of the records in a full snapshot.
     fn count_bytes(&self) -> u64;
+    /// See [`Table::start_capture`].
+    fn start_capture(&self) -> u32;
+    /// Passes the encoding of the captured records to `append`, in order.
+    fn write_capture(&self, append: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()>;
     /// Ends an unfinished capture, which would otherwise save the original of every record that changes.
     fn cancel_capture(&self);
 }
@@ -105,6 +110,15 @@ pub(crate) trait CapturedTable {
 impl<R: Record> CapturedTable for Table<R> {
     fn count_bytes(&self) -> u64 {
         (self.get_length() * size_of::<R>()) as u64
+    }
+
+    fn start_capture(&self) -> u32 {
+        Table::start_capture(self)
+    }
+
+    fn write_capture(&self, append: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        std::iter::from_fn(|| self.copy_next_chunk())
+            .try_for_each(|chunk| append(bytemuck::cast_slice(&chunk)))
     }
 
     fn cancel_capture(&self) {
