@@ -6,12 +6,13 @@
 //!   broadcast goes to the next leaders only, and travels inside the proposal.
 //! - `pool` holds the lanes' entries until the chain contains their nonces, and `packer` builds blocks from them.
 //!   `maker_priority` orders the cancels and quotes of a block before its takers.
-//! - `prediction` keeps each wallet's nonce at the chain tip in the [`WalletTable`], without executing blocks. Nonces
+//! - `prediction` keeps each sender's nonce at the chain tip in the [`WalletTable`], without executing blocks. Nonces
 //!   alone decide what is left of a lane, so duplicates, forks and repaired blocks need no further state.
-//! - `credit` lets a sender exceed the unconfirmed entries that it has paid for, while no entries go unpaid.
+//! - `allowances` counts the unconfirmed entries that a sender has paid for. `credit` lets it exceed them while no entries go unpaid.
 //! - `omission` detects the leaders that leave most lanes out of their blocks.
 //! - [`Mempool`] drives all of them from the outputs of consensus, in the validator and in the simulator.
 
+mod allowances;
 mod credit;
 mod discard_budget;
 mod exchange;
@@ -25,6 +26,7 @@ mod pool;
 mod prediction;
 #[cfg(test)]
 mod unpaid_work_tests;
+mod wallet_source;
 mod wallet_table;
 
 pub use discard_budget::has_discard_capacity;
@@ -34,6 +36,7 @@ pub use mempool::Mempool;
 #[cfg(feature = "fault-injection")]
 pub use mempool::faults::{FORGED_SIGNATURE, LaneFault};
 pub use outbox::{Outbox, OutboxError, PendingStatus, PendingTransaction, SenderState};
+pub use wallet_source::{MemoryWallets, WalletSource};
 pub use wallet_table::WalletTable;
 
 /// A batch is kept for this many slots. An origin appends a transaction again if its wallet has made no progress by then.

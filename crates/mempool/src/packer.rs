@@ -110,6 +110,7 @@ pub(crate) fn select_entries(
         let has_more = candidates.any(|candidate| {
             if candidate.2.range.start == 0 {
                 candidate.1.preload_wallets(packer.wallets);
+                packer.wallets.preload_allowances(candidate.1.iter_pending().map(PooledEntry::get_sequence));
             }
             if !packer.offer_entry(candidate) {
                 skippable_count = skippable_count.saturating_sub(1);

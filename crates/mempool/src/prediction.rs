@@ -2,10 +2,8 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
 use foldhash::HashMap;
-use mesa_types::block::Entries;
-use mesa_types::{Block, BlockId, Envelope, ExecutedBlock, SequenceId};
+use mesa_types::{Block, BlockId, Envelope, ExecutedBlock};
 
 use crate::WalletTable;
 
@@ -31,10 +29,6 @@ pub(crate) struct Prediction {
     /// The highest slot that was ever applied.
     highest_slot: u64,
     change: TipChange,
-}
-
-fn list_sequences(payload: &Bytes) -> impl Iterator<Item = SequenceId> {
-    Entries::new(payload).filter_map(Envelope::peek).map(|envelope| envelope.get_sequence())
 }
 
 impl Prediction {
@@ -68,13 +62,11 @@ impl Prediction {
         chain.reverse();
         let applied_ids = self.applied_blocks.iter().map(Block::get_id);
         if !applied_ids.eq(chain.iter().take(self.applied_blocks.len()).map(Block::get_id)) {
-            self.revert_blocks(&Bytes::new());
+            self.revert_blocks();
         }
         for block in chain.into_iter().skip(self.applied_blocks.len()) {
-            self.wallets.preload_wallets(
-                Vec::from_iter(list_sequences(block.get_payload()).map(|sequence| sequence.wallet))
-                    .into_iter(),
-            );
+            let envelopes = block.iter_entries().filter_map(Envelope::peek);
+            self.wallets.preload_wallets(envelopes.map(|envelope| envelope.wallet));
             block
                 .iter_entries()
                 .for_each(|entry| self.wallets.record_ordered(entry, block.get_header().slot));
@@ -92,10 +84,9 @@ impl Prediction {
         self.applied_blocks.push_back(block);
     }
 
-    /// Returns to the confirmed state. The table may also have recorded the entries of `draft_payload`.
-    pub fn revert_blocks(&mut self, draft_payload: &Bytes) {
-        let payloads = self.applied_blocks.iter().map(Block::get_payload).chain([draft_payload]);
-        self.wallets.clear_ordered(payloads.flat_map(list_sequences));
+    /// Returns to the confirmed state.
+    pub fn revert_blocks(&mut self) {
+        self.wallets.clear_ordered();
         self.applied_blocks.clear();
         self.change.is_rebuilt = true;
     }
@@ -105,7 +96,7 @@ impl Prediction {
         let block = &executed.block;
         if has_rejection || self.applied_blocks.front().is_some_and(|first| first.get_id() != block.get_id())
         {
-            self.revert_blocks(&Bytes::new());
+            self.revert_blocks();
         }
         self.applied_blocks.pop_front();
         self.blocks.retain(|_, known| known.get_header().slot > block.get_header().slot);

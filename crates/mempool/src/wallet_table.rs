@@ -1,61 +1,28 @@
-//! What origins and leaders need to know about each wallet, in one memory access and without a lock.
+//! What origins and leaders need to know about senders. Only a sequence with unconfirmed entries has a row.
 
-use std::hash::BuildHasher;
+use std::collections::hash_map::Entry;
 
-use bytemuck::Zeroable;
-use foldhash::quality::RandomState;
 use foldhash::{HashMap, HashSet};
-use mesa_memory::MappedVec;
 use mesa_types::receipt::RECEIPT_HEADER_BYTES;
-use mesa_types::state::{TradeSequence, Wallet};
+use mesa_types::state::TradeSequence;
 use mesa_types::{
-    Code, Envelope, Event, ExecutedBlock, FIRST_TRADE_NONCE, PublicKey, ReceiptView, SequenceId, Slot,
-    Transaction, WalletId,
+    Code, Envelope, Event, ExecutedBlock, PublicKey, ReceiptView, SequenceId, Slot, Transaction, WalletId,
 };
 
-use crate::ENTRIES_PER_PAID_FEE;
+use crate::allowances::Allowances;
 use crate::credit::Credit;
+use crate::wallet_source::{WalletCache, WalletSource};
 
 /// A header, a `fee` and a `wallet_recovered`. Longer receipts, such as a transfer's, need no decoding.
 const MAX_RECOVERY_RECEIPT_BYTES: usize = RECEIPT_HEADER_BYTES + 21 + 5;
 /// A recovery is remembered for at least this many blocks, the most that a leader streams ahead of confirmation.
 const RECOVERY_RETENTION_BLOCKS: u64 = 256;
 
-/// The progress of one sequence.
-#[derive(Clone, Copy, PartialEq, Eq, Zeroable)]
+/// The nonces of one sequence that the unconfirmed blocks consume.
+#[derive(Clone, Copy)]
 struct Progress {
-    /// The confirmed nonce.
-    nonce: u64,
-    /// The nonces that the unconfirmed blocks consume.
-    ordered_count: u32,
-    /// The limit of `ordered_count`. Each paid fee raises it, and an unpaid transaction sets it to 0.
-    allowance: u32,
-}
-
-impl Progress {
-    /// That of a trade sequence without a record. Like a new wallet, it counts as one paid fee.
-    const UNUSED_TRADE_SEQUENCE: Self =
-        Self { nonce: FIRST_TRADE_NONCE, ordered_count: 0, allowance: ENTRIES_PER_PAID_FEE };
-
-    /// Stores the confirmed `nonce`. The first one counts as one paid fee, because the state does not show which
-    /// nonces were paid. Each nonce that is consumed afterwards counts as one more.
-    fn set_nonce(&mut self, nonce: u64, is_first: bool) {
-        let consumed_count = saturate_count(nonce.saturating_sub(self.nonce));
-        self.nonce = nonce;
-        self.ordered_count = self.ordered_count.saturating_sub(consumed_count);
-        self.allowance = match is_first {
-            true => ENTRIES_PER_PAID_FEE,
-            false => self.allowance.saturating_add(consumed_count.saturating_mul(ENTRIES_PER_PAID_FEE)),
-        };
-    }
-}
-
-#[derive(Clone, Copy, Zeroable)]
-struct Row {
-    /// That of the wallet nonces.
-    progress: Progress,
-    /// Secretly seeded hashes of the key and the trade key. A collision only wastes one block entry.
-    key_fingerprints: [u32; 2],
+    confirmed_nonce: u64,
+    tip_nonce: u64,
 }
 
 /// What a block on the chain tip would do with a transaction that has the right nonce and valid signatures.
@@ -68,113 +35,91 @@ pub(crate) enum Validity {
 }
 
 /// Each wallet's keys in the confirmed state, and its nonces there and at the chain tip.
-#[derive(Default)]
 pub struct WalletTable {
-    rows: MappedVec<Row>,
-    trade_progress: HashMap<WalletId, Progress>,
-    /// The wallets whose trade key is granted.
-    granting_wallets: HashSet<WalletId>,
-    hasher: RandomState,
+    records: WalletCache,
+    /// The sequences whose `tip_nonce` is above their `confirmed_nonce`.
+    rows: HashMap<SequenceId, Progress>,
+    allowances: Allowances,
     min_fee: u64,
     /// The last unconfirmed slot in which each wallet may change a key.
     key_change_slots: HashMap<WalletId, Slot>,
     /// The height of each recently confirmed recovery.
     recovery_heights: HashMap<WalletId, u64>,
-    /// The wallets whose key or trade key the last confirmed block changed.
+    /// The wallets whose key or trade key the last confirmed block may have changed.
     rekeyed_wallets: Vec<WalletId>,
     /// The sequences that consumed a nonce without a fee in the last confirmed block.
     unpaid_sequences: HashSet<SequenceId>,
     credit: Credit,
 }
 
-fn saturate_count(count: u64) -> u32 {
-    count.try_into().unwrap_or(u32::MAX)
-}
-
 impl WalletTable {
-    /// Builds an empty table for a ledger with `min_fee`.
-    pub fn new(min_fee: u64) -> Self {
-        Self { min_fee, ..Self::default() }
-    }
-
-    fn compute_fingerprint(&self, key: &PublicKey) -> u32 {
-        self.hasher.hash_one(key) as u32
-    }
-
-    /// Stores the confirmed record of `wallet`.
-    pub fn set_wallet(&mut self, wallet: WalletId, record: &Wallet) {
-        let trade_key = if record.trade_key == PublicKey::ZERO { &record.key } else { &record.trade_key };
-        let key_fingerprints = [&record.key, trade_key].map(|key| self.compute_fingerprint(key));
-        self.rows.grow_zeroed(self.rows.len().max(wallet.to_index() + 1));
-        let row = &mut self.rows[wallet.to_index()];
-        if ![[0; 2], key_fingerprints].contains(&row.key_fingerprints) {
-            self.rekeyed_wallets.push(wallet);
+    /// Builds the table of a ledger with `min_fee`, whose confirmed state is `source`.
+    pub fn new(min_fee: u64, source: Box<dyn WalletSource>) -> Self {
+        Self {
+            records: WalletCache::new(source),
+            rows: HashMap::default(),
+            allowances: Allowances::default(),
+            min_fee,
+            key_change_slots: HashMap::default(),
+            recovery_heights: HashMap::default(),
+            rekeyed_wallets: Vec::new(),
+            unpaid_sequences: HashSet::default(),
+            credit: Credit::default(),
         }
-        row.progress.set_nonce(record.nonce, row.key_fingerprints == [0; 2]);
-        row.key_fingerprints = key_fingerprints;
     }
 
-    /// Stores a confirmed trade sequence.
-    pub fn set_trade_sequence(&mut self, record: &TradeSequence) {
-        let (wallet, is_first) = (record.wallet, !self.trade_progress.contains_key(&record.wallet));
-        let progress = self.trade_progress.entry(wallet).or_insert(Progress::UNUSED_TRADE_SEQUENCE);
-        progress.set_nonce(record.nonce, is_first);
-        let has_changed = match record.is_granted() {
-            true => self.granting_wallets.insert(wallet),
-            false => self.granting_wallets.remove(&wallet),
-        };
-        self.rekeyed_wallets.extend(has_changed.then_some(wallet));
-    }
-
+    /// Returns `None` if the wallet does not exist.
     #[inline]
-    fn get_progress(&self, SequenceId { wallet, is_trade }: SequenceId) -> Option<Progress> {
-        let row = self.rows.get(wallet.to_index())?;
-        let get_trade_progress =
-            || *self.trade_progress.get(&wallet).unwrap_or(&Progress::UNUSED_TRADE_SEQUENCE);
-        Some(if is_trade { get_trade_progress() } else { row.progress })
+    fn get_progress(&self, sequence: SequenceId) -> Option<Progress> {
+        self.rows.get(&sequence).copied().or_else(|| {
+            let nonce = read_nonce(&self.records, sequence)?;
+            Some(Progress { confirmed_nonce: nonce, tip_nonce: nonce })
+        })
     }
 
-    #[inline]
-    fn update_progress(
-        &mut self,
-        SequenceId { wallet, is_trade }: SequenceId,
-        update: impl FnOnce(&mut Progress),
-    ) {
-        let Some(row) = self.rows.get_mut(wallet.to_index()) else { return };
-        if !is_trade {
-            return update(&mut row.progress);
-        }
-        let progress = self.trade_progress.entry(wallet).or_insert(Progress::UNUSED_TRADE_SEQUENCE);
-        update(progress);
-        // Otherwise a leader's rejected entries would leave an item for every wallet.
-        if *progress == Progress::UNUSED_TRADE_SEQUENCE {
-            self.trade_progress.remove(&wallet);
+    /// A row that was read from a later state than the confirmed block's keeps that state's nonce.
+    fn confirm_nonce(&mut self, sequence: SequenceId, nonce: u64) {
+        match self.rows.entry(sequence) {
+            Entry::Occupied(row) if nonce >= row.get().tip_nonce => _ = row.remove(),
+            Entry::Occupied(mut row) => row.get_mut().confirmed_nonce = nonce.max(row.get().confirmed_nonce),
+            Entry::Vacant(_) => {}
         }
     }
 
     /// Applies the next confirmed block.
     pub(crate) fn handle_confirmed(&mut self, executed: &ExecutedBlock) {
-        let records = &executed.delta.wallets.0;
+        self.records.clear_records();
         self.rekeyed_wallets.clear();
         self.unpaid_sequences.clear();
-        self.preload_wallets(records.iter().map(|(index, _)| WalletId(*index)));
-        records.iter().for_each(|(index, record)| self.set_wallet(WalletId(*index), record));
-        executed.delta.trade_sequences.0.iter().for_each(|(_, record)| self.set_trade_sequence(record));
+        for (index, record) in &executed.delta.wallets.0 {
+            self.confirm_nonce(WalletId(*index).into(), record.nonce);
+        }
+        for (_, record) in &executed.delta.trade_sequences.0 {
+            self.confirm_nonce(SequenceId { wallet: record.wallet, is_trade: true }, record.nonce);
+        }
         self.key_change_slots.retain(|_, slot| *slot > executed.block.get_header().slot);
         let height = executed.block.get_header().height;
         if height.is_multiple_of(RECOVERY_RETENTION_BLOCKS) {
             self.recovery_heights
                 .retain(|_, recovery_height| *recovery_height + RECOVERY_RETENTION_BLOCKS >= height);
         }
-        let mut unpaid_count = 0;
         // The block receipt follows those of the entries, and has no fee.
-        for (index, receipt) in executed.receipts.iter().enumerate().take(executed.block.get_entry_count()) {
-            let get_entry = || executed.block.iter_entries_from(index).next().unwrap_or_default();
+        let iter_results = || executed.block.iter_entries().zip(executed.receipts.iter());
+        let mut consuming_sequences = Vec::with_capacity(executed.block.get_entry_count());
+        for (entry, _) in iter_results().filter(|(_, receipt)| !receipt.get_code().is_rejection()) {
+            consuming_sequences.extend(Envelope::peek(entry).map(|envelope| envelope.get_sequence()));
+            self.rekeyed_wallets.extend(Transaction::peek_key_change(entry));
+        }
+        // An unpaid entry revokes what this gives, so that it counts wherever it is in its block.
+        self.allowances.preload_sequences(consuming_sequences.iter().copied());
+        consuming_sequences.into_iter().for_each(|sequence| self.allowances.record_fee(sequence));
+        let mut unpaid_count = 0;
+        for (entry, receipt) in iter_results() {
             let is_unpaid = self.is_unpaid(receipt);
             unpaid_count += u32::from(is_unpaid || receipt.get_code().is_rejection());
             if (is_unpaid
-                || receipt.get_code() == Code::UnauthorizedKey && self.is_rejected_by_recovery(get_entry()))
-                && let Some(envelope) = Envelope::peek(get_entry())
+                || receipt.get_code() == Code::UnauthorizedKey && self.is_rejected_by_recovery(entry))
+                && let Some(envelope) = Envelope::peek(entry)
             {
                 self.revoke_allowance(envelope.get_sequence());
                 self.unpaid_sequences.extend(is_unpaid.then_some(envelope.get_sequence()));
@@ -184,7 +129,10 @@ impl WalletTable {
                 && let Some(Event::WalletRecovered { wallet }) = receipt.iter_events().last()
             {
                 self.revoke_allowance(wallet.into());
-                self.trade_progress.entry(wallet).and_modify(|progress| progress.allowance = 0);
+                if self.records.get_trade_sequence(wallet) != TradeSequence::new(wallet) {
+                    self.revoke_allowance(SequenceId { wallet, is_trade: true });
+                }
+                self.rekeyed_wallets.push(wallet);
                 self.recovery_heights.insert(wallet, height);
             }
         }
@@ -203,16 +151,13 @@ impl WalletTable {
     /// entries are then rejected too, without a fee. Without a recovery, the leader replaced a cosigner's authorization.
     fn is_rejected_by_recovery(&self, entry: &[u8]) -> bool {
         Transaction::decode(entry).is_ok_and(|Transaction { body, authorizations, .. }| {
-            let fingerprint = self.compute_fingerprint(&authorizations[0].public_key);
-            let row = self.rows.get(body.envelope.wallet.to_index());
-            row.is_some_and(|row| {
-                self.get_nonce(body.envelope.get_sequence()) == body.envelope.nonce
-                    && row.key_fingerprints.contains(&fingerprint)
-            }) && body.iter_signers().skip(1).any(|cosigner| self.recovery_heights.contains_key(&cosigner))
+            self.has_key(body.envelope.wallet, [true; 2], &authorizations[0].public_key) == Some(true)
+                && self.get_nonce(body.envelope.get_sequence()) == body.envelope.nonce
+                && body.iter_signers().skip(1).any(|cosigner| self.recovery_heights.contains_key(&cosigner))
         })
     }
 
-    /// Returns the wallets whose key or trade key the last confirmed block changed.
+    /// Returns the wallets whose key or trade key the last confirmed block may have changed.
     pub(crate) fn list_rekeyed_wallets(&self) -> &[WalletId] {
         &self.rekeyed_wallets
     }
@@ -223,32 +168,40 @@ impl WalletTable {
             body.iter_signers().zip(authorizations).enumerate().any(|(index, (wallet, authorization))| {
                 // Only the sender may use its trade key, and only in the sequence that it was given.
                 let is_trade_nonce = body.envelope.get_sequence().is_trade;
-                let is_permitted = match (index, self.granting_wallets.contains(&wallet)) {
+                let is_permitted = match (index, index == 0 && self.is_granted(wallet)) {
                     (0, true) => [!is_trade_nonce, is_trade_nonce],
                     (0, false) => [true, !is_trade_nonce],
                     _ => [true, false],
                 };
-                let row = self.rows.get(wallet.to_index());
-                row.is_some_and(|row| !self.has_key(row, is_permitted, &authorization.public_key))
+                self.has_key(wallet, is_permitted, &authorization.public_key) == Some(false)
             })
         })
     }
 
-    /// Whether `key` is the key or the trade key of `row`, and `is_permitted` holds for that one.
+    fn is_granted(&self, wallet: WalletId) -> bool {
+        self.records.get_trade_sequence(wallet).is_granted()
+    }
+
+    /// Whether `key` is the key or the trade key of `wallet`, and `is_permitted` holds for that one. Returns `None` if the
+    /// wallet does not exist.
     #[inline]
-    fn has_key(&self, row: &Row, is_permitted: [bool; 2], key: &PublicKey) -> bool {
-        let expected = (true, self.compute_fingerprint(key));
-        is_permitted.into_iter().zip(row.key_fingerprints).any(|pair| pair == expected)
+    fn has_key(&self, wallet: WalletId, is_permitted: [bool; 2], key: &PublicKey) -> Option<bool> {
+        self.records.map_wallet(wallet, |record| {
+            is_permitted[0] && record.key == *key
+                || is_permitted[1] && record.trade_key == *key && *key != PublicKey::ZERO
+        })
     }
 
     /// Limits `sequence` to one unconfirmed transaction until it pays a fee.
     pub(crate) fn revoke_allowance(&mut self, sequence: SequenceId) {
-        self.update_progress(sequence, |progress| progress.allowance = 0);
+        if self.get_progress(sequence).is_some() {
+            self.allowances.revoke_allowance(sequence);
+        }
     }
 
     /// Whether the last transaction of `sequence` paid no fee.
     pub(crate) fn has_unpaid_fee(&self, sequence: SequenceId) -> bool {
-        self.get_progress(sequence).is_some_and(|progress| progress.allowance == 0)
+        self.allowances.is_revoked(sequence)
     }
 
     /// Whether `sequence` consumed a nonce without a fee in the last confirmed block. Unlike a rejection, which also
@@ -259,46 +212,62 @@ impl WalletTable {
 
     /// Returns the lowest nonce of `sequence` that must wait for further confirmations.
     pub(crate) fn get_nonce_limit(&self, sequence: SequenceId) -> u64 {
-        self.get_progress(sequence).map_or(0, |Progress { nonce, allowance, .. }| {
+        self.get_progress(sequence).map_or(0, |progress| {
+            let allowance = self.allowances.get_allowance(sequence);
             let entry_count = if allowance == 0 { 1 } else { allowance.max(self.credit.get_entry_count()) };
-            nonce.saturating_add(entry_count.into())
+            progress.confirmed_nonce.saturating_add(entry_count.into())
         })
     }
 
     /// Returns the next nonce of `sequence` in the confirmed state.
     pub(crate) fn get_nonce(&self, sequence: SequenceId) -> u64 {
-        self.get_progress(sequence).map_or(0, |progress| progress.nonce)
+        self.get_progress(sequence).map_or(0, |progress| progress.confirmed_nonce)
     }
 
     /// Returns the next nonce of `sequence` at the chain tip.
     #[inline]
     pub(crate) fn predict_nonce(&self, sequence: SequenceId) -> u64 {
-        self.get_progress(sequence)
-            .map_or(0, |progress| progress.nonce.saturating_add(progress.ordered_count.into()))
+        self.get_progress(sequence).map_or(0, |progress| progress.tip_nonce)
     }
 
-    /// Reads the rows of `wallets` into the cache. This loop overlaps the misses, which one with branches cannot.
+    /// Reads the nonces of `wallets` together, which is faster than one at a time.
     pub(crate) fn preload_wallets(&self, wallets: impl Iterator<Item = WalletId>) {
-        std::hint::black_box(wallets.fold(0, |bits, wallet| bits | self.predict_nonce(wallet.into())));
+        self.records.load_wallets(wallets.filter(|wallet| !self.rows.contains_key(&(*wallet).into())));
+    }
+
+    /// Does the same for the allowances, which a leader needs too.
+    pub(crate) fn preload_allowances(&self, sequences: impl Iterator<Item = SequenceId>) {
+        self.allowances.preload_sequences(sequences);
     }
 
     /// Records that `entry` follows the chain tip in `slot`. If it has its sequence's next nonce, it is assumed to
     /// consume it; if it does not, the confirmation of its block rebuilds the prediction.
     pub(crate) fn record_ordered(&mut self, entry: &[u8], slot: Slot) {
         let Some(envelope) = Envelope::peek(entry) else { return };
-        self.update_progress(envelope.get_sequence(), |progress| {
-            let is_next = envelope.nonce == progress.nonce.saturating_add(progress.ordered_count.into());
-            progress.ordered_count += u32::from(is_next);
-        });
+        let (sequence, tip_nonce) = (envelope.get_sequence(), envelope.nonce.saturating_add(1));
+        match self.rows.entry(sequence) {
+            Entry::Occupied(mut row) if row.get().tip_nonce == envelope.nonce => {
+                row.get_mut().tip_nonce = tip_nonce;
+            }
+            Entry::Vacant(row) if read_nonce(&self.records, sequence) == Some(envelope.nonce) => {
+                row.insert(Progress { confirmed_nonce: envelope.nonce, tip_nonce });
+            }
+            _ => {}
+        }
         if let Some(wallet) = Transaction::peek_key_change(entry) {
             self.key_change_slots.insert(wallet, slot);
         }
     }
 
-    /// Reverts every call of [`Self::record_ordered`], whose entries belong to `sequences`.
-    pub(crate) fn clear_ordered(&mut self, sequences: impl Iterator<Item = SequenceId>) {
+    /// Reverts every call of [`Self::record_ordered`].
+    pub(crate) fn clear_ordered(&mut self) {
         self.key_change_slots.clear();
-        sequences.for_each(|sequence| self.update_progress(sequence, |progress| progress.ordered_count = 0));
+        self.rows.clear();
+    }
+
+    #[cfg(test)]
+    pub(crate) fn count_rows(&self) -> usize {
+        self.rows.len()
     }
 
     /// Applies the specification's rejections to `transaction` in `slot`, except those of signatures and the nonce.
@@ -315,23 +284,27 @@ impl WalletTable {
         {
             return Validity::Rejected;
         }
-        let is_granted = || self.granting_wallets.contains(&body.envelope.wallet);
+        let is_granted = || self.is_granted(body.envelope.wallet);
         let mut is_permitted = [
             body.permits_main_key(rules_version, is_granted),
             body.permits_trade_key(rules_version, self.min_fee, is_granted),
         ];
         for (wallet, authorization) in body.iter_signers().zip(*authorizations) {
-            let row =
-                self.rows.get(wallet.to_index()).filter(|_| !self.key_change_slots.contains_key(&wallet));
-            let Some(row) = row else { return Validity::Unknown };
-            if !self.has_key(
-                row,
-                std::mem::replace(&mut is_permitted, [true, false]),
-                &authorization.public_key,
-            ) {
-                return Validity::Rejected;
+            let is_permitted = std::mem::replace(&mut is_permitted, [true, false]);
+            let has_key = self.has_key(wallet, is_permitted, &authorization.public_key);
+            match has_key.filter(|_| !self.key_change_slots.contains_key(&wallet)) {
+                None => return Validity::Unknown,
+                Some(false) => return Validity::Rejected,
+                Some(true) => {}
             }
         }
         Validity::Executed
     }
+}
+
+/// Returns the confirmed nonce of `sequence`, if its wallet exists.
+#[inline]
+fn read_nonce(records: &WalletCache, sequence: SequenceId) -> Option<u64> {
+    let nonce = records.map_wallet(sequence.wallet, |record| record.nonce)?;
+    Some(if sequence.is_trade { records.get_trade_sequence(sequence.wallet).nonce } else { nonce })
 }

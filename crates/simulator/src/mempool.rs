@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mesa_consensus::{BlockTemplate, Input};
-use mesa_mempool::{Action, LaneCounters, Mempool, MempoolConfig, Outbox, WalletTable};
+use mesa_mempool::{Action, LaneCounters, MemoryWallets, Mempool, MempoolConfig, Outbox, WalletTable};
 use mesa_replica::{Event, TraceEvent};
 use mesa_types::block::Entries;
-use mesa_types::{PayloadBuilder, Slot, WalletId};
+use mesa_types::{PayloadBuilder, Slot};
 
 use crate::checkers::Violation;
-use crate::ledger::{LedgerState, has_valid_signatures};
+use crate::ledger::has_valid_signatures;
 use crate::scenario::{Fault, Scenario};
 use crate::simulation::{LocalEvent, Simulation};
 
@@ -23,10 +23,9 @@ fn verify_entries(frames: &[u8]) -> bool {
 }
 
 impl Simulation {
-    /// Creates the mempool of a process that starts from `state`.
-    pub(crate) fn create_mempool(&self, index: usize, state: &LedgerState) -> Mempool {
-        let mut wallets = WalletTable::new(0);
-        state.iter_wallets().for_each(|(index, wallet)| wallets.set_wallet(WalletId(index), &wallet));
+    /// Creates the mempool of a process whose confirmed state is `source`.
+    pub(crate) fn create_mempool(&self, index: usize, source: MemoryWallets) -> Mempool {
+        let wallets = WalletTable::new(0, Box::new(source));
         let validator = self.processes[index].get_validator();
         let (block_cost_target, forward_interval) = match &self.scenario.deployment {
             // The validator's defaults.

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use mesa_consensus::{Input, Protocol};
+use mesa_mempool::MemoryWallets;
 use mesa_replica::{Commit, Event, PublishedChain};
 use mesa_types::{BlockHeader, BlockId, ExecutedBlock};
 
@@ -21,6 +22,8 @@ const COMMIT_QUEUE_CAPACITY: usize = 512;
 pub(crate) struct Store {
     pub confirmed: LedgerState,
     pub finalized: LedgerState,
+    /// The records of `confirmed`, which the mempool reads.
+    pub wallets: MemoryWallets,
     /// The confirmed blocks above the finalized one.
     recent_blocks: VecDeque<Arc<ExecutedBlock>>,
     /// The finalized headers that a snapshot needs, oldest first.
@@ -38,7 +41,10 @@ impl PublishedChain for Store {
 
 impl Store {
     pub fn new(Snapshot { state, headers }: Snapshot, claims_every_height: bool) -> Self {
+        let wallets = MemoryWallets::default();
+        wallets.set_wallets(state.iter_wallets());
         Self {
+            wallets,
             confirmed: state,
             finalized: state,
             recent_blocks: VecDeque::new(),
@@ -86,6 +92,7 @@ impl Simulation {
             Commit::Confirmed(executed, _) => {
                 let state = LedgerState::from_executed(&executed);
                 running.store.confirmed = state;
+                running.store.wallets.apply_delta(&executed.delta);
                 running.mempool.handle_confirmed(&executed);
                 running.store.recent_blocks.push_back(executed);
                 self.clients.observe_confirmed(index, &state, self.now);

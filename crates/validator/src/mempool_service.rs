@@ -10,11 +10,12 @@ use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use mesa_consensus::{BlockTemplate, CommitteeAuthenticator, Input, LeaderView, PeerStatus};
 use mesa_crypto::Committee;
 use mesa_guard::ArrivalVerifier;
-use mesa_mempool::{Action, LaneCounters, Mempool, MempoolConfig, Outbox, WalletTable};
+use mesa_mempool::{Action, LaneCounters, Mempool, MempoolConfig, Outbox, WalletSource, WalletTable};
 use mesa_network::NetworkHandle;
 use mesa_replica::{LatencyCause, TraceEvent};
 use mesa_rpc::{Admission, RpcServer};
 use mesa_storage::{ChainStore, ReadLevel};
+use mesa_types::state::{TradeSequence, Wallet};
 use mesa_types::{Block, ExecutedBlock, ValidatorId, WalletId};
 use parking_lot::Mutex;
 
@@ -135,20 +136,29 @@ impl MempoolHandle {
     }
 }
 
+struct ConfirmedWallets(Arc<ChainStore>);
+
+impl WalletSource for ConfirmedWallets {
+    fn read_wallets(&self, wallets: &[WalletId]) -> Vec<Option<Wallet>> {
+        let state = self.0.read_state(ReadLevel::Confirmed);
+        wallets.iter().map(|wallet| state.get_wallet(*wallet)).collect()
+    }
+
+    fn read_trade_sequence(&self, wallet: WalletId) -> TradeSequence {
+        self.0.read_state(ReadLevel::Confirmed).get_trade_sequence(wallet)
+    }
+}
+
 /// Builds the mempool on the confirmed wallets. Call before the first block is confirmed in `store`.
 pub(crate) fn create_mempool(
     identity: &Identity,
     tuning: &Tuning,
-    store: &ChainStore,
+    store: &Arc<ChainStore>,
     network: NetworkHandle,
     outbox: Arc<Mutex<Outbox>>,
 ) -> Mempool {
     let state = store.read_state(ReadLevel::Confirmed);
-    let mut wallets = WalletTable::new(state.get_global().min_fee);
-    for (id, record) in (0..).map(WalletId).map_while(|id| Some((id, state.get_wallet(id)?))) {
-        wallets.set_wallet(id, &record);
-    }
-    state.iter_trade_sequences().for_each(|sequence| wallets.set_trade_sequence(&sequence));
+    let wallets = WalletTable::new(state.get_global().min_fee, Box::new(ConfirmedWallets(store.clone())));
     let config = MempoolConfig {
         committee: identity.sets.get_latest(),
         validator: identity.validator,

@@ -48,6 +48,7 @@ pub struct Network {
     /// The fields of each [`Action::ReportOmission`].
     pub omission_reports: Vec<(BlockId, bool)>,
     pub chain_id: ChainId,
+    source: MemoryWallets,
     rules_version: u8,
     confirmed_id: BlockId,
     now: Duration,
@@ -98,10 +99,10 @@ impl Network {
             validators: keys.iter().map(|keys| keys.to_validator_info(1, SignatureScheme::Ed25519)).collect(),
         };
         let committee = Arc::new(Committee::new(&genesis).unwrap());
+        let source = MemoryWallets::default();
+        source.set_wallets((0..WALLET_COUNT as u32).map(|index| (index, Wallet::default())));
         let build_mempool = |(index, keys)| {
-            let mut wallets = WalletTable::new(MIN_FEE);
-            (0..WALLET_COUNT as u32)
-                .for_each(|index| wallets.set_wallet(WalletId(index), &Wallet::default()));
+            let wallets = WalletTable::new(MIN_FEE, Box::new(source.clone()));
             let config = MempoolConfig {
                 committee: committee.clone(),
                 validator: ValidatorId(index),
@@ -120,6 +121,7 @@ impl Network {
         let mut network = Self {
             mempools: (0..).zip(keys).map(build_mempool).collect(),
             ledger: Ledger::new(),
+            source,
             unconfirmed_blocks: VecDeque::new(),
             unconfirmed_block_count: 2,
             next_slot: Slot(4),
@@ -316,6 +318,7 @@ impl Network {
         self.publish_view();
         if self.unconfirmed_blocks.len() > self.unconfirmed_block_count {
             let executed = self.ledger.execute_block(self.unconfirmed_blocks.pop_front().unwrap());
+            self.source.apply_delta(&executed.delta);
             self.confirmed_id = executed.block.get_id();
             self.mempools.iter_mut().for_each(|mempool| mempool.handle_confirmed(&executed));
         }

@@ -1,0 +1,107 @@
+//! Reads the confirmed wallets, of which the mempool keeps no copy.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use mesa_types::state::{TradeSequence, Wallet};
+use mesa_types::{StateDelta, WalletId};
+use parking_lot::RwLock;
+
+/// A cache that exceeds this many records between two confirmed blocks is cleared.
+const MAX_CACHED_RECORDS: usize = 1 << 16;
+
+/// The confirmed state. It has every block that the mempool has been given, and may have later ones.
+pub trait WalletSource: Send {
+    /// Returns the record of each of `wallets`, or `None` if it does not exist.
+    fn read_wallets(&self, wallets: &[WalletId]) -> Vec<Option<Wallet>>;
+
+    /// Returns the trade sequence of `wallet`, or the one that would be opened.
+    fn read_trade_sequence(&self, wallet: WalletId) -> TradeSequence;
+}
+
+#[derive(Default)]
+struct MemoryTables {
+    wallets: HashMap<WalletId, Wallet>,
+    trade_sequences: HashMap<WalletId, TradeSequence>,
+}
+
+/// A [`WalletSource`] for simulations and tests, which have no chain store. Its clones share the records.
+#[derive(Clone, Default)]
+pub struct MemoryWallets(Arc<RwLock<MemoryTables>>);
+
+impl MemoryWallets {
+    /// Stores `records`, each with its wallet's id.
+    pub fn set_wallets(&self, records: impl IntoIterator<Item = (u32, Wallet)>) {
+        self.0.write().wallets.extend(records.into_iter().map(|(index, record)| (WalletId(index), record)));
+    }
+
+    /// Applies a confirmed block. Call it before the mempool is given that block.
+    pub fn apply_delta(&self, delta: &StateDelta) {
+        self.set_wallets(delta.wallets.0.iter().copied());
+        let sequences = delta.trade_sequences.0.iter().map(|(_, record)| (record.wallet, *record));
+        self.0.write().trade_sequences.extend(sequences);
+    }
+}
+
+impl WalletSource for MemoryWallets {
+    fn read_wallets(&self, wallets: &[WalletId]) -> Vec<Option<Wallet>> {
+        let tables = self.0.read();
+        wallets.iter().map(|wallet| tables.wallets.get(wallet).copied()).collect()
+    }
+
+    fn read_trade_sequence(&self, wallet: WalletId) -> TradeSequence {
+        self.0.read().trade_sequences.get(&wallet).copied().unwrap_or(TradeSequence::new(wallet))
+    }
+}
+
+/// The records that were read since the last confirmed block.
+pub(crate) struct WalletCache {
+    source: Box<dyn WalletSource>,
+    wallets: RefCell<HashMap<WalletId, Option<Wallet>>>,
+    trade_sequences: RefCell<HashMap<WalletId, TradeSequence>>,
+}
+
+impl WalletCache {
+    pub fn new(source: Box<dyn WalletSource>) -> Self {
+        Self { source, wallets: RefCell::default(), trade_sequences: RefCell::default() }
+    }
+
+    /// Call it for each confirmed block, so that no record is older than that block.
+    pub fn clear_records(&self) {
+        self.wallets.borrow_mut().clear();
+        self.trade_sequences.borrow_mut().clear();
+    }
+
+    fn enforce_limit(&self) {
+        if self.wallets.borrow().len() + self.trade_sequences.borrow().len() > MAX_CACHED_RECORDS {
+            self.clear_records();
+        }
+    }
+
+    /// Reads the uncached ones of `wallets` in one call, which overlaps their cache misses.
+    pub fn load_wallets(&self, wallets: impl Iterator<Item = WalletId>) {
+        self.enforce_limit();
+        let mut records = self.wallets.borrow_mut();
+        let missing = Vec::from_iter(wallets.filter(|wallet| !records.contains_key(wallet)));
+        if !missing.is_empty() {
+            records.extend(missing.iter().copied().zip(self.source.read_wallets(&missing)));
+        }
+    }
+
+    /// Passes the record of `wallet` to `read_record`, if the wallet exists.
+    #[inline]
+    pub fn map_wallet<T>(&self, wallet: WalletId, read_record: impl FnOnce(&Wallet) -> T) -> Option<T> {
+        if let Some(record) = self.wallets.borrow().get(&wallet) {
+            return record.as_ref().map(read_record);
+        }
+        self.load_wallets(std::iter::once(wallet));
+        self.wallets.borrow()[&wallet].as_ref().map(read_record)
+    }
+
+    pub fn get_trade_sequence(&self, wallet: WalletId) -> TradeSequence {
+        self.enforce_limit();
+        let mut records = self.trade_sequences.borrow_mut();
+        *records.entry(wallet).or_insert_with(|| self.source.read_trade_sequence(wallet))
+    }
+}
