@@ -101,8 +101,8 @@ mod tests {
 
     #[test]
     fn every_workload_round_trips_through_a_trace() {
-        let layout = StateLayout::new(500, 3333).unwrap();
         for name in <WorkloadName as clap::ValueEnum>::value_variants() {
+            let layout = StateLayout::new_with_markets(500, 3333, name.get_market_count()).unwrap();
             let workload = Workload { name: *name, rate: 2000, duration_us: 1_000_000, seed: 1 };
             let operations: Vec<_> = workload.generate_operations(layout).unwrap().collect();
             let file = tempfile::NamedTempFile::new().unwrap();

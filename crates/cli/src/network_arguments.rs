@@ -2,8 +2,12 @@
 
 use std::path::PathBuf;
 
-use mesa_testnet::{ChainParameters, InitialState, JsonLinesReader, StateLayout, TestNetwork, parse_tuning};
+use mesa_testnet::{
+    ChainParameters, DEFAULT_MARKET_COUNT, InitialState, JsonLinesReader, StateLayout, TestNetwork,
+    parse_tuning,
+};
 
+const DEFAULT_WALLET_COUNT: u32 = 100_000;
 /// The reference load has 20 million accounts for 3 million wallets.
 const REFERENCE_ACCOUNTS: u64 = 20;
 const REFERENCE_WALLETS: u64 = 3;
@@ -17,31 +21,38 @@ pub struct StateArguments {
     /// Accounts in the state of a built-in workload [default: 20 per 3 wallets].
     #[arg(long, value_name = "COUNT")]
     pub accounts: Option<u64>,
+    /// Markets in the state of a built-in workload [default: 12; in `mesa bench`, 1000 for many-markets and national].
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(2..=1023))]
+    pub markets: Option<u32>,
     /// A trace, whose header fixes the state.
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["wallets", "accounts"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["wallets", "accounts", "markets"])]
     pub trace: Option<PathBuf>,
 }
 
 impl StateArguments {
-    /// Returns the layout that `--wallets` and `--accounts` select, if either is given.
-    pub fn build_layout(&self) -> anyhow::Result<Option<StateLayout>> {
+    /// Returns the layout that `--wallets`, `--accounts` and `--markets` select.
+    pub fn build_layout(&self, default_market_count: u32) -> anyhow::Result<StateLayout> {
         let derive_wallet_count = |account_count: u64| {
             u32::try_from(account_count.saturating_mul(REFERENCE_WALLETS) / REFERENCE_ACCOUNTS)
                 .unwrap_or(u32::MAX)
         };
-        let Some(wallet_count) = self.wallets.or(self.accounts.map(derive_wallet_count)) else {
-            return Ok(None);
-        };
+        let wallet_count =
+            self.wallets.or(self.accounts.map(derive_wallet_count)).unwrap_or(DEFAULT_WALLET_COUNT);
         let account_count =
             self.accounts.unwrap_or(u64::from(wallet_count) * REFERENCE_ACCOUNTS / REFERENCE_WALLETS);
-        StateLayout::new(wallet_count, account_count).map(Some)
+        StateLayout::new_with_markets(
+            wallet_count,
+            account_count,
+            self.markets.unwrap_or(default_market_count),
+        )
     }
 
     /// Returns the selected state, or the demo state if no argument is given.
     pub fn build_state(&self) -> anyhow::Result<InitialState> {
         Ok(match &self.trace {
             Some(path) => InitialState::Trace(JsonLinesReader::open(path, StateLayout::check_values)?.0),
-            None => self.build_layout()?.map_or(InitialState::Demo, InitialState::Workload),
+            None if *self == Self::default() => InitialState::Demo,
+            None => InitialState::Workload(self.build_layout(DEFAULT_MARKET_COUNT)?),
         })
     }
 }

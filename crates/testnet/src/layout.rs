@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 
 /// The trace format version.
 pub const TRACE_VERSION: u32 = 1;
+/// The markets of a built-in workload, unless it needs more.
+pub const DEFAULT_MARKET_COUNT: u32 = 12;
 const MAX_ASSET_COUNT: u32 = 1024;
 const MAX_ACCOUNT_COUNT: u64 = 1 << 31;
 /// More wallets start with a tenth of the balance, because the supply of an asset must fit in a `u64`.
@@ -30,18 +32,31 @@ pub struct StateLayout {
 impl StateLayout {
     /// Builds the layout of the built-in workloads: 13 assets, 12 markets and up to 40 market makers.
     pub fn new(wallet_count: u32, account_count: u64) -> anyhow::Result<Self> {
+        Self::new_with_markets(wallet_count, account_count, DEFAULT_MARKET_COUNT)
+    }
+
+    /// Like [`Self::new`], with `market_count` markets and a base asset for each.
+    pub fn new_with_markets(
+        wallet_count: u32,
+        account_count: u64,
+        market_count: u32,
+    ) -> anyhow::Result<Self> {
         let layout = Self {
             trace_version: TRACE_VERSION,
             wallet_count,
             account_count,
-            asset_count: 13,
-            market_count: 12,
+            asset_count: market_count.saturating_add(1),
+            market_count,
             market_maker_count: (wallet_count / 2).min(40),
             initial_balance: match wallet_count {
                 ..=MAX_FULLY_FUNDED_WALLET_COUNT => 100_000_000_000,
                 _ => 10_000_000_000,
             },
-            market_maker_balance: 1_000_000_000_000_000,
+            // Each market holds a deposit of asset 0, whose supply must fit in a `u64`.
+            market_maker_balance: match market_count {
+                ..=DEFAULT_MARKET_COUNT => 1_000_000_000_000_000,
+                _ => 10_000_000_000_000,
+            },
         };
         layout.check_values()?;
         Ok(layout)
@@ -130,10 +145,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_supply_fits_with_any_wallet_count() {
+    fn the_supply_fits_with_any_wallet_count_and_market_count() {
         for wallet_count in [MAX_FULLY_FUNDED_WALLET_COUNT, 200_000_000, 1_000_000_000] {
-            let layout = StateLayout::new(wallet_count, 2 * u64::from(wallet_count));
-            assert!(layout.is_ok(), "{layout:?}");
+            for market_count in [DEFAULT_MARKET_COUNT, MAX_ASSET_COUNT - 1] {
+                let layout =
+                    StateLayout::new_with_markets(wallet_count, 2 * u64::from(wallet_count), market_count);
+                assert!(layout.is_ok(), "{layout:?}");
+            }
         }
     }
 

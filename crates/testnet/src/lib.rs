@@ -40,7 +40,7 @@ pub use hosts::{parse_hosts, read_hosts_file};
 pub use interrupt::{defer_interrupts, handle_interrupt, is_interrupted};
 pub use joining::JoiningValidator;
 pub use json_lines::JsonLinesReader;
-pub use layout::{StateLayout, TRACE_VERSION};
+pub use layout::{DEFAULT_MARKET_COUNT, StateLayout, TRACE_VERSION};
 pub use parameters::{ChainParameters, parse_network_tuning, parse_tuning};
 pub use ports::PortReservation;
 pub use process::spawn_child;

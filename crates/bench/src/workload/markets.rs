@@ -3,8 +3,10 @@
 use mesa_testnet::StateLayout;
 use mesa_types::{MarketId, Side, TimeInForce, WalletId};
 use rand::Rng;
+use rand_distr::Zipf;
 
 use super::Random;
+use super::wallets::ZIPF_EXPONENT;
 use crate::operation::{Action, OrderTerms};
 
 const BASE_PRICE: u64 = 10_000;
@@ -12,6 +14,9 @@ const BASE_PRICE: u64 = 10_000;
 /// quote occasionally crosses a new one.
 const MID_PRICE_RANGE: u64 = 2;
 const MID_PRICE_STEP_PROBABILITY: f64 = 0.005;
+const MAX_QUOTE_LEVEL_COUNT: i64 = 3;
+/// Among the actions other than requotes.
+const TAKER_SHARE_OF_ORDERS: f64 = 30.0 / 55.0;
 /// The deep-book workload concentrates on this many markets, with this many makers that accumulate orders.
 const DEEP_MARKET_COUNT: u32 = 2;
 const DEEP_MAKER_COUNT: u32 = 8;
@@ -32,6 +37,8 @@ struct MakerState {
 
 pub(super) struct MarketModel {
     layout: StateLayout,
+    /// With a value, makers prefer some markets, and quote 1 to 3 levels per side instead of 3.
+    popularity: Option<Zipf<f64>>,
     mid_prices: Vec<u64>,
     /// Indexed by market and then by maker.
     makers: Vec<Vec<MakerState>>,
@@ -48,10 +55,12 @@ fn build_order_action(market: MarketId, terms: OrderTerms, time_in_force: TimeIn
 }
 
 impl MarketModel {
-    pub(super) fn new(layout: StateLayout, random: &mut Random) -> Self {
+    pub(super) fn new(layout: StateLayout, is_skewed: bool, random: &mut Random) -> Self {
         let market_count = layout.market_count as usize;
+        let popularity = Zipf::new(market_count as f64, ZIPF_EXPONENT).expect("the layout has a market");
         Self {
             layout,
+            popularity: is_skewed.then_some(popularity),
             mid_prices: vec![BASE_PRICE; market_count],
             makers: vec![vec![MakerState::default(); layout.market_maker_count as usize]; market_count],
             last_order_id: u64::from(random.random::<u16>()) << 32,
@@ -74,20 +83,38 @@ impl MarketModel {
         build_order_action(market, terms, TimeInForce::Ioc)
     }
 
-    /// Draws a taker's order (30%), a replacement of three levels per side (45%), or a single order or its
-    /// cancellation (25%).
-    pub(super) fn draw_action(&mut self, taker: WalletId, random: &mut Random) -> (WalletId, Action) {
-        let percentile = random.random_range(0..100);
-        if percentile < 30 {
+    /// Draws a maker's replacement of its quotes with probability `requote_share`. The other actions are takers' orders,
+    /// and makers' single orders or their cancellations.
+    pub(super) fn draw_action(
+        &mut self,
+        taker: WalletId,
+        requote_share: f64,
+        random: &mut Random,
+    ) -> (WalletId, Action) {
+        let is_requote = random.random_bool(requote_share);
+        if !is_requote && random.random_bool(TAKER_SHARE_OF_ORDERS) {
             return (taker, self.draw_taker_order(taker, random));
         }
-        self.draw_maker_action(percentile < 75, random)
+        let market = match self.popularity {
+            Some(popularity) => MarketId(random.sample(popularity) as u32 - 1),
+            None => MarketId(random.random_range(0..self.layout.market_count)),
+        };
+        self.draw_maker_action(market, is_requote, random)
+    }
+
+    /// Draws a requote of a burst, which affects all markets equally.
+    pub(super) fn draw_burst_requote(&mut self, random: &mut Random) -> (WalletId, Action) {
+        self.draw_maker_action(MarketId(random.random_range(0..self.layout.market_count)), true, random)
     }
 
     /// Draws a maker's replacement of its quotes if `is_requote`, or else a single order or its cancellation.
-    pub(super) fn draw_maker_action(&mut self, is_requote: bool, random: &mut Random) -> (WalletId, Action) {
+    fn draw_maker_action(
+        &mut self,
+        market: MarketId,
+        is_requote: bool,
+        random: &mut Random,
+    ) -> (WalletId, Action) {
         let maker = WalletId(random.random_range(0..self.layout.market_maker_count));
-        let market = MarketId(random.random_range(0..self.layout.market_count));
         if random.random_bool(MID_PRICE_STEP_PROBABILITY) {
             let mid_price = &mut self.mid_prices[market.to_index()];
             *mid_price = (*mid_price + random.random_range(0..=2) - 1)
@@ -96,7 +123,11 @@ impl MarketModel {
         let half_spread = MID_PRICE_RANGE as i64 + random.random_range(0..4);
         let order_id = self.makers[market.to_index()][maker.to_index()].cancellable_order_id.take();
         let action = if is_requote {
-            let levels = (0..3).flat_map(|level| [(Side::Buy, level), (Side::Sell, level)]);
+            let level_count = match self.popularity {
+                Some(_) => random.random_range(1..=MAX_QUOTE_LEVEL_COUNT),
+                None => MAX_QUOTE_LEVEL_COUNT,
+            };
+            let levels = (0..level_count).flat_map(|level| [(Side::Buy, level), (Side::Sell, level)]);
             let orders = levels.map(|(side, level)| {
                 self.build_terms(market, side, half_spread + level, random.random_range(5..=50))
             });

@@ -5,7 +5,7 @@ mod markets;
 mod wallets;
 
 use anyhow::ensure;
-use mesa_testnet::StateLayout;
+use mesa_testnet::{DEFAULT_MARKET_COUNT, StateLayout};
 use mesa_types::{AssetId, WalletId};
 use rand::{Rng, SeedableRng};
 use rand_distr::Exp1;
@@ -15,7 +15,13 @@ use self::markets::MarketModel;
 use self::wallets::WalletSampler;
 use crate::operation::{Action, BatchPayment, Operation, SettlementLeg};
 
-const MARKET_SHARE: f64 = 0.08;
+const REFERENCE_MIX: Mix = Mix { market_share: 0.08, requote_share: 0.45, institution_share: 0.0 };
+/// With its bursts, 60% of all transactions are requotes.
+const MANY_MARKETS_MIX: Mix = Mix { market_share: 0.6, requote_share: 0.52 / 0.6, ..REFERENCE_MIX };
+const NATIONAL_MIX: Mix = Mix { market_share: 0.25, institution_share: 0.1, ..REFERENCE_MIX };
+const NATIONAL_UNIFORM_SHARE: f64 = 0.8;
+const MAX_INSTITUTION_COUNT: u32 = 1_000;
+const LARGE_MARKET_COUNT: u32 = 1_000;
 const SETTLEMENT_SHARE_OF_PAYMENTS: f64 = 0.02;
 const HOT_ACCOUNT_SHARE: f64 = 0.5;
 const ONE_SENDER_SHARE: f64 = 0.95;
@@ -38,6 +44,16 @@ const BATCH_PAYMENT_COUNT: usize = 200;
 const HOLD_LIFETIME_SLOTS: u32 = 10_000;
 const RETRY_SHARE: f64 = 0.01;
 const GROWTH_READ_RATE: u32 = 200;
+
+/// The shares of the kinds of transactions outside a stress pattern.
+#[derive(Clone, Copy)]
+struct Mix {
+    market_share: f64,
+    /// Among the market operations.
+    requote_share: f64,
+    /// Among the payments.
+    institution_share: f64,
+}
 
 /// A recurring interval with a higher rate.
 struct Pulse {
@@ -81,9 +97,31 @@ pub enum WorkloadName {
     Growth,
     /// 40 wallets send batches of 200 payments, each with a reference, to uniformly distributed payees.
     Batches,
+    /// 1,000 markets. 60% of the transactions are requotes, which triple the rate for 100 ms of every second.
+    ManyMarkets,
+    /// Mostly uniform payers, 1,000 institutions that send a tenth of the payments (without payment ids), and 25% of
+    /// transactions on 1,000 markets.
+    National,
 }
 
 impl WorkloadName {
+    /// Returns the number of markets that the workload is meant for.
+    pub fn get_market_count(self) -> u32 {
+        if self.has_many_markets() { LARGE_MARKET_COUNT } else { DEFAULT_MARKET_COUNT }
+    }
+
+    fn has_many_markets(self) -> bool {
+        matches!(self, Self::ManyMarkets | Self::National)
+    }
+
+    fn get_mix(self) -> Mix {
+        match self {
+            Self::ManyMarkets => MANY_MARKETS_MIX,
+            Self::National => NATIONAL_MIX,
+            _ => REFERENCE_MIX,
+        }
+    }
+
     /// Returns the finalized reads per second on each validator that belong to the workload.
     pub fn get_read_rate(self) -> u32 {
         if self == Self::Growth { GROWTH_READ_RATE } else { 0 }
@@ -104,7 +142,7 @@ pub struct Workload {
 }
 
 impl Workload {
-    /// Generates the operations in order of `time_us`. `layout` must come from [`StateLayout::new`].
+    /// Generates the operations in order of `time_us`. `layout` must come from [`StateLayout::new_with_markets`].
     pub fn generate_operations(self, layout: StateLayout) -> anyhow::Result<impl Iterator<Item = Operation>> {
         ensure!(self.rate > 0, "rate is 0, expected at least 1");
         ensure!(layout.wallet_count >= 8, "wallet_count is {}, expected at least 8", layout.wallet_count);
@@ -112,13 +150,20 @@ impl Workload {
         // The last two wallets are reserved: one owns the hot account and is the single sender, and the very last
         // funds other clients that run beside the benchmark.
         let wallets = layout.market_maker_count..layout.wallet_count - 2;
-        let is_uniform = matches!(self.name, WorkloadName::Uniform | WorkloadName::Batches);
+        let uniform_share = match self.name {
+            WorkloadName::Uniform | WorkloadName::Batches => 1.0,
+            WorkloadName::National => NATIONAL_UNIFORM_SHARE,
+            _ => 0.0,
+        };
+        let institution_count = MAX_INSTITUTION_COUNT.min(wallets.len().div_ceil(4) as u32);
+        let institutions = wallets.start..wallets.start + institution_count;
         Ok(Generator {
             workload: self,
             layout,
-            payers: WalletSampler::new(wallets.clone(), is_uniform, &mut random),
-            payees: WalletSampler::new(wallets, is_uniform, &mut random),
-            markets: MarketModel::new(layout, &mut random),
+            payers: WalletSampler::new(wallets.clone(), uniform_share, &mut random),
+            payees: WalletSampler::new(wallets, uniform_share, &mut random),
+            institutions: WalletSampler::new(institutions, 0.0, &mut random),
+            markets: MarketModel::new(layout, self.name.has_many_markets(), &mut random),
             random,
             opened_account_count: 0,
             time_us: 0.0,
@@ -131,6 +176,7 @@ struct Generator {
     layout: StateLayout,
     payers: WalletSampler,
     payees: WalletSampler,
+    institutions: WalletSampler,
     markets: MarketModel,
     random: Random,
     opened_account_count: u64,
@@ -157,13 +203,17 @@ impl Generator {
         Action::Settle { legs: legs.collect() }
     }
 
-    fn draw_payment(&mut self, payer: WalletId) -> Action {
+    /// Draws a payment of `payer` or of an institution.
+    fn draw_payment(&mut self, payer: WalletId) -> (WalletId, Action) {
+        let payee = self.payees.draw_wallet(&mut self.random);
+        if self.random.random_bool(self.workload.name.get_mix().institution_share) {
+            return (self.institutions.draw_wallet(&mut self.random), self.draw_transfer(payee));
+        }
         if self.random.random_bool(SETTLEMENT_SHARE_OF_PAYMENTS) {
             let party_count = 1 + self.random.random_range(1..=3) as usize;
-            return self.draw_settlement(payer, party_count, party_count);
+            return (payer, self.draw_settlement(payer, party_count, party_count));
         }
-        let payee = self.payees.draw_wallet(&mut self.random);
-        self.draw_transfer(payee)
+        (payer, self.draw_transfer(payee))
     }
 
     /// Selects each account that the genesis lacks once, in rounds over the wallets. Opens a wallet instead if
@@ -219,8 +269,8 @@ impl Generator {
     }
 
     fn draw_operation(&mut self, time_us: u64) -> Operation {
-        use WorkloadName::{DeepBook, Growth, HotAccount, OneSender, SettlementBursts};
-        let name = self.workload.name;
+        use WorkloadName::{DeepBook, Growth, HotAccount, ManyMarkets, OneSender, SettlementBursts};
+        let (name, mix) = (self.workload.name, self.workload.name.get_mix());
         let reserved_wallet = WalletId(self.layout.wallet_count - 2);
         let payer = self.payers.draw_wallet(&mut self.random);
         let ((wallet, action), unaffected) =
@@ -233,16 +283,16 @@ impl Generator {
                 && let Some(action) = self.draw_growth_action()
             {
                 ((payer, action), false)
-            } else if !self.random.random_bool(MARKET_SHARE) {
+            } else if !self.random.random_bool(mix.market_share) {
                 (
-                    (payer, self.draw_payment(payer)),
-                    matches!(name, HotAccount | OneSender | DeepBook | SettlementBursts),
+                    self.draw_payment(payer),
+                    matches!(name, HotAccount | OneSender | DeepBook | SettlementBursts | ManyMarkets),
                 )
             } else if name == DeepBook {
                 (self.markets.draw_deep_book_action(&mut self.random), false)
             } else {
                 (
-                    self.markets.draw_action(payer, &mut self.random),
+                    self.markets.draw_action(payer, mix.requote_share, &mut self.random),
                     matches!(name, HotAccount | OneSender | SettlementBursts),
                 )
             };
@@ -256,7 +306,7 @@ impl Iterator for Generator {
 
     fn next(&mut self) -> Option<Operation> {
         let pulse = match self.workload.name {
-            WorkloadName::Bursts => Some(BURSTS),
+            WorkloadName::Bursts | WorkloadName::ManyMarkets => Some(BURSTS),
             WorkloadName::Spikes => Some(SPIKES),
             WorkloadName::RequoteBursts => Some(REQUOTE_BURSTS),
             WorkloadName::Surges => Some(SURGES),
@@ -266,16 +316,18 @@ impl Iterator for Generator {
         };
         let pulse = pulse.filter(|pulse| pulse.contains_time(self.time_us as u64));
         let has_settlements = pulse.is_some() && self.workload.name == WorkloadName::SettlementBursts;
-        let has_requotes = pulse.is_some() && self.workload.name == WorkloadName::RequoteBursts;
+        let has_requotes = pulse.is_some()
+            && matches!(self.workload.name, WorkloadName::RequoteBursts | WorkloadName::ManyMarkets);
         let settlement_rate = if has_settlements { LARGE_SETTLEMENT_RATE } else { 0.0 };
-        let rate = self.workload.rate as f64 * pulse.map_or(1.0, |pulse| pulse.factor) + settlement_rate;
+        let factor = pulse.map_or(1.0, |pulse| pulse.factor);
+        let rate = self.workload.rate as f64 * factor + settlement_rate;
         self.time_us += self.random.sample::<f64, _>(Exp1) * 1e6 / rate;
         let time_us = self.time_us as u64;
         (time_us < self.workload.duration_us).then(|| {
             if has_settlements && self.random.random_bool(settlement_rate / rate) {
                 self.draw_large_settlement(time_us)
-            } else if has_requotes && self.random.random_bool(1.0 - 1.0 / REQUOTE_BURSTS.factor) {
-                let (wallet, action) = self.markets.draw_maker_action(true, &mut self.random);
+            } else if has_requotes && self.random.random_bool(1.0 - 1.0 / factor) {
+                let (wallet, action) = self.markets.draw_burst_requote(&mut self.random);
                 Operation { time_us, wallet, action, unaffected: false, retry: false }
             } else if self.workload.name == WorkloadName::Batches {
                 self.draw_batch(time_us)
@@ -288,14 +340,17 @@ impl Iterator for Generator {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::HashMap;
+    use std::collections::{HashMap, HashSet};
+
+    use mesa_types::Slot;
 
     use super::*;
     use crate::operation::Class;
 
     fn generate_workload(name: WorkloadName, seed: u64) -> Vec<Operation> {
         let workload = Workload { name, rate: 50_000, duration_us: 1_000_000, seed };
-        workload.generate_operations(StateLayout::new(10_000, 66_666).unwrap()).unwrap().collect()
+        let layout = StateLayout::new_with_markets(10_000, 66_666, name.get_market_count()).unwrap();
+        workload.generate_operations(layout).unwrap().collect()
     }
 
     fn assert_share(operations: &[Operation], expected: f64, is_counted: impl Fn(&Operation) -> bool) {
@@ -316,7 +371,7 @@ mod tests {
     fn reference_has_the_stated_rate_market_share_and_skew() {
         let operations = generate_workload(WorkloadName::Reference, 1);
         assert!(operations.len().abs_diff(50_000) < 1_000);
-        assert_share(&operations, MARKET_SHARE, |operation| operation.get_class() == Class::Market);
+        assert_share(&operations, 0.08, |operation| operation.get_class() == Class::Market);
         assert!(count_busiest_sender(&operations) > 4_000);
         assert!(count_busiest_sender(&generate_workload(WorkloadName::Uniform, 1)) < 30);
     }
@@ -346,7 +401,7 @@ mod tests {
         assert_share(&generate_workload(WorkloadName::Bursts, 1), 0.25, |operation| {
             BURSTS.contains_time(operation.time_us)
         });
-        let requote_share = (0.1 + 0.45 * MARKET_SHARE) / 1.1;
+        let requote_share = (0.1 + 0.45 * 0.08) / 1.1;
         assert_share(&generate_workload(WorkloadName::RequoteBursts, 1), requote_share, |operation| {
             matches!(operation.action, Action::ReplaceQuotes { .. })
         });
@@ -355,12 +410,46 @@ mod tests {
     }
 
     #[test]
+    fn many_markets_has_the_stated_shares_and_every_maker_quotes_in_most_markets() {
+        let operations = generate_workload(WorkloadName::ManyMarkets, 1);
+        assert_share(&operations, 0.6, |operation| matches!(operation.action, Action::ReplaceQuotes { .. }));
+        assert_share(&operations, 0.25, |operation| BURSTS.contains_time(operation.time_us));
+        let mut markets_by_maker = vec![HashSet::new(); 40];
+        for operation in &operations {
+            assert_eq!(operation.unaffected, operation.get_class() == Class::Payment);
+            if let Action::ReplaceQuotes { market, .. } = operation.action {
+                markets_by_maker[operation.wallet.to_index()].insert(market);
+            }
+        }
+        assert!(markets_by_maker.iter().all(|markets| markets.len() > 300));
+        assert_eq!(HashSet::<&_>::from_iter(markets_by_maker.iter().flatten()).len(), 1_000);
+    }
+
+    #[test]
+    fn national_has_the_stated_shares() {
+        let workload =
+            Workload { name: WorkloadName::National, rate: 50_000, duration_us: 1_000_000, seed: 1 };
+        let layout = StateLayout::new_with_markets(200_000_000, 400_000_000, 1_000).unwrap();
+        let mut operations: Vec<_> = workload.generate_operations(layout).unwrap().collect();
+        assert!(
+            operations.iter().all(|operation| operation.build_instruction(&layout, Slot::GENESIS).is_ok())
+        );
+        assert_share(&operations, 0.25, |operation| operation.get_class() == Class::Market);
+        operations.retain(|operation| operation.get_class() == Class::Payment);
+        assert_share(&operations, 0.1, |operation| operation.wallet.0 < 1_040);
+        operations.retain(|operation| operation.wallet.0 >= 1_040);
+        // The first of 200 million Zipf ranks has 5.1% of the Zipf-distributed draws.
+        let busiest_share = count_busiest_sender(&operations) as f64 / operations.len() as f64;
+        assert!((busiest_share - 0.2 * 0.051).abs() < 0.002, "busiest_share is {busiest_share}");
+    }
+
+    #[test]
     fn growth_opens_each_missing_account_once() {
         let (operations, layout) =
             (generate_workload(WorkloadName::Growth, 1), StateLayout::new(10_000, 66_666).unwrap());
         assert_share(&operations, 0.12, |operation| operation.action == Action::OpenWallet);
         assert_share(&operations, 0.05, |operation| matches!(operation.action, Action::PlaceHold { .. }));
-        let mut accounts = std::collections::HashSet::new();
+        let mut accounts = HashSet::new();
         for operation in &operations {
             if let Action::OpenAccount { owner, asset } = operation.action {
                 assert!(layout.find_account(owner, asset).is_none() && accounts.insert((owner, asset)));

@@ -1,4 +1,4 @@
-//! Draws wallets from a uniform or a Zipf distribution.
+//! Draws wallets from a mix of a uniform and a Zipf distribution.
 
 use std::ops::Range;
 
@@ -8,26 +8,30 @@ use rand_distr::Zipf;
 
 use super::Random;
 
-const ZIPF_EXPONENT: f64 = 1.0;
+pub(super) const ZIPF_EXPONENT: f64 = 1.0;
 /// A prime above every wallet count, so multiplying by it permutes the ranks. The busy wallets are then
 /// scattered over the tables instead of sharing cache lines and Merkle paths.
 const RANK_MULTIPLIER: u64 = 2_654_435_761;
 
 pub(super) struct WalletSampler {
     wallets: Range<u32>,
-    zipf: Option<Zipf<f64>>,
+    uniform_share: f64,
+    zipf: Zipf<f64>,
     rank_offset: u64,
 }
 
 impl WalletSampler {
-    pub(super) fn new(wallets: Range<u32>, is_uniform: bool, random: &mut Random) -> Self {
+    /// `uniform_share` of the draws are uniform, and the others Zipf-distributed.
+    pub(super) fn new(wallets: Range<u32>, uniform_share: f64, random: &mut Random) -> Self {
         let zipf = Zipf::new(wallets.len() as f64, ZIPF_EXPONENT).expect("the wallet range is not empty");
-        Self { wallets, zipf: (!is_uniform).then_some(zipf), rank_offset: random.random::<u32>().into() }
+        Self { wallets, uniform_share, zipf, rank_offset: random.random::<u32>().into() }
     }
 
     pub(super) fn draw_wallet(&self, random: &mut Random) -> WalletId {
-        let Some(zipf) = self.zipf else { return WalletId(random.random_range(self.wallets.clone())) };
-        let rank = random.sample(zipf) as u64;
+        if self.uniform_share > 0.0 && random.random_bool(self.uniform_share) {
+            return WalletId(random.random_range(self.wallets.clone()));
+        }
+        let rank = random.sample(self.zipf) as u64;
         let position = (rank * RANK_MULTIPLIER + self.rank_offset) % self.wallets.len() as u64;
         WalletId(self.wallets.start + position as u32)
     }

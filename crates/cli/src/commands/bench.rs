@@ -11,13 +11,11 @@ use mesa_bench::{
     WorkloadName,
 };
 use mesa_client::routing::DEFAULT_HEDGE_DELAY;
-use mesa_testnet::{InitialState, StateLayout};
+use mesa_testnet::{DEFAULT_MARKET_COUNT, InitialState, StateLayout};
 
 use crate::network_arguments::{OverrideArguments, StateArguments};
 use crate::output::OutputFormat;
 
-const DEFAULT_WALLET_COUNT: u32 = 100_000;
-const DEFAULT_ACCOUNT_COUNT: u64 = 666_666;
 const MAX_DEFAULT_SENDER_THREADS: usize = 4;
 /// Each further thread costs the validators more and smaller messages.
 const RATE_PER_SENDER_THREAD: u64 = 25_000;
@@ -245,10 +243,7 @@ fn load_workload(arguments: &Arguments) -> anyhow::Result<(String, InitialState,
         (1.0..=MAX_TRANSACTION_COUNT).contains(&count),
         "--rate times --seconds is {count}, expected 1 to {MAX_TRANSACTION_COUNT}"
     );
-    let layout = match arguments.state.build_layout()? {
-        Some(layout) => layout,
-        None => StateLayout::new(DEFAULT_WALLET_COUNT, DEFAULT_ACCOUNT_COUNT)?,
-    };
+    let layout = arguments.state.build_layout(name.get_market_count())?;
     let operations =
         Workload { name, rate, duration_us: (seconds * 1e6) as u64, seed }.generate_operations(layout)?;
     let name = name.to_possible_value().expect("no workload is hidden");
@@ -261,7 +256,8 @@ fn load_workload(arguments: &Arguments) -> anyhow::Result<(String, InitialState,
 }
 
 fn describe_layout(layout: &StateLayout) -> String {
-    format!("{} wallets, {} accounts", layout.wallet_count, layout.account_count)
+    let StateLayout { wallet_count, account_count, market_count, .. } = layout;
+    format!("{wallet_count} wallets, {account_count} accounts, {market_count} markets")
 }
 
 /// Lists the arguments with which `mesa genesis` builds `state` and applies the overrides.
@@ -274,6 +270,9 @@ fn list_genesis_arguments(arguments: &Arguments, state: InitialState) -> Vec<OsS
             format!("--wallets={}", layout.wallet_count),
             format!("--accounts={}", layout.account_count),
         ]);
+        // Releases up to 0.5.0 lack this option.
+        let market_count = layout.market_count;
+        list.extend((market_count != DEFAULT_MARKET_COUNT).then(|| format!("--markets={market_count}")));
     }
     let trace = arguments.state.trace.iter().flat_map(|path| ["--trace".into(), path.into()]);
     list.into_iter().map(OsString::from).chain(trace).collect()
