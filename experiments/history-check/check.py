@@ -22,7 +22,7 @@ from disaster import recover_from_disaster
 from encoding import compute_chain_id
 from model import check_vector_file
 from store import STORE_TYPES
-from workload import Client, Workload, encode_base64
+from workload import Client, Workload, build_token, encode_base64
 
 CLONE_NEWNET = 0x40000000
 
@@ -151,11 +151,18 @@ def parse_options():
         help="tests the model on these execution-vectors files instead of running validators",
     )
     parser.add_argument(
+        "--private",
+        action="store_true",
+        help="runs private nodes, which the clients read as a participant and one reader as a wallet",
+    )
+    parser.add_argument(
         "--drop-lost",
         action="store_true",
         help="wipe-third drops the lost validators if 4 with over half of the stake remain",
     )
     options = parser.parse_args()
+    if options.private and (options.upgrade_from or "wrong-clock" in options.faults):
+        parser.error("--private excludes --upgrade-from and the fault wrong-clock")
     if options.drop_lost and options.changes:
         parser.error("--drop-lost uses the genesis ids, so it excludes --changes")
     options.faults = [
@@ -203,6 +210,9 @@ async def start_chain(cluster):
         prunes_history="history_retention_blocks" in cluster.tuning,
         snapshot=encode_base64((cluster.directory / "genesis.snapshot").read_bytes()),
     )
+    if cluster.participant_key:
+        token = build_token(cluster.participant_key, compute_chain_id(genesis), None, 12 * 3600)
+        cluster.client.session.headers["Authorization"] = f"Bearer {token}"
     cluster.start_nodes(cluster.client.nodes)
     await cluster.wait_until_recovered("first start")
     return compute_chain_id(genesis)

@@ -16,6 +16,8 @@ import sys
 from collections import defaultdict
 from pathlib import Path
 
+from nacl.signing import SigningKey
+
 from encoding import LATEST_RULES_VERSION, build_genesis_set, compute_set_hash
 from store import STORE_TYPES
 from workload import ARCHIVE, FIRST_GATEWAY, MONITORING_PORT_OFFSET, PEER_PORT_OFFSET
@@ -158,6 +160,7 @@ class Cluster:
         )
         # node_directories has the directories that a disaster recovery has numbered anew.
         self.node_directories, self.key_paths, self.has_disaster = {}, {}, asyncio.Event()
+        self.participant_key = None
         self.wallet_directory = directory / "wallets"
         self.clock_library, self.clock_link = directory / "clock_offset.so", directory / "clock-offset"
         self.halting_nodes, self.membership_lock = set(), asyncio.Lock()
@@ -169,6 +172,7 @@ class Cluster:
                 "core_count=2",
                 "snapshot_interval_blocks=200",
                 "snapshot_min_interval_s=3",
+                'rpc.access="private"' if options.private else 'rpc.access="public"',
                 *options.tuning,
             ]
         )
@@ -215,6 +219,12 @@ class Cluster:
 
     async def create_network(self):
         options = self.options
+        if options.private:
+            path = self.directory.parent / "participant.json"
+            await require_process(self.binary, "keygen", path)
+            self.participant_key = SigningKey(bytes.fromhex(json.loads(path.read_text())["seed"]))
+            self.tuning["rpc.participant_keys"] = json.dumps([bytes(self.participant_key.verify_key).hex()])
+            os.environ["MESA_ACCESS_KEY"] = str(path)
         command = [
             self.binary,
             "genesis",
@@ -317,7 +327,11 @@ class Cluster:
             "validator_addresses": addresses,
             "source_addresses": [self.client.get_address(FIRST_GATEWAY)] * (node == FIRST_GATEWAY + 1),
         }
-        tuning = list(self.tuning.items())[: 3 if node == ARCHIVE else None]
+        tuning = [
+            (key, value)
+            for index, (key, value) in enumerate(self.tuning.items())
+            if node != ARCHIVE or index < 3 or key.startswith("rpc.")
+        ]
         self.get_config(node).write_text(
             format_settings(settings) + "[tuning]\n" + "".join(f"{key} = {value}\n" for key, value in tuning)
         )

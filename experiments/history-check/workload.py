@@ -42,7 +42,7 @@ def encode_base64(data):
     return base64.b64encode(data).decode()
 
 
-def build_token(signing_key, chain_id, wallet):
+def build_token(signing_key, chain_id, wallet, lifetime_s=600):
     """Returns the JSON Web Token of docs/access.md."""
 
     def encode_part(data):
@@ -50,7 +50,7 @@ def build_token(signing_key, chain_id, wallet):
 
     claims = {
         "aud": chain_id.hex(),
-        "exp": int(time.time()) + 600,
+        "exp": int(time.time()) + lifetime_s,
         "iss": bytes(signing_key.verify_key).hex(),
         "wallet": wallet,
     }
@@ -1185,15 +1185,13 @@ class Workload:
             await asyncio.sleep(0.01)
 
     async def run_private_reader(self):
-        """Reads as a client behind a proxy, for which every node is private. A streaming wallet keeps its
-        key, and is no guardian."""
-        while self.is_running:
+        """Reads as a client that is no participant. A streaming wallet keeps its key, and is no guardian."""
+        while self.is_running and self.options.private:
             await asyncio.sleep(0.01)
-            if not self.client.is_upgraded:
-                continue
             viewer, node = self.random.choice([None, *self.wallets[SUBMITTER_COUNT:]]), self.choose_node()
             method, params = self.choose_read(self.random.choice([viewer, None]))
-            headers = {"X-Forwarded-For": "127.0.0.2"}
+            # It replaces the session's token.
+            headers = {"Authorization": "None"}
             if viewer is not None:
                 headers["Authorization"] = "Bearer " + build_token(
                     self.signing_keys[self.wallet_keys[viewer]], self.chain_id, viewer

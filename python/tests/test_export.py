@@ -42,7 +42,7 @@ def downgrade_cursor_file(cluster: Cluster) -> None:
     path.write_text(json.dumps({name: content[name] for name in names}))
 
 
-@pytest.mark.parametrize("tuning", [[], PRIVATE_TUNING], ids=["local", "private"])
+@pytest.mark.parametrize("tuning", [[], PRIVATE_TUNING], ids=["public", "private"])
 def test_export_has_a_former_customer_up_to_its_removal(tmp_path: Path, tuning: list[str]) -> None:
     with run_cluster(tmp_path / "mesa-data", 1, "slot_duration_ms=4", tuning=tuning) as cluster:
         run_command(cluster, "wallet set-guardians carol --key bob")

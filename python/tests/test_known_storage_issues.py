@@ -141,6 +141,7 @@ class Network:
             f"data_directory = '{data_directory}'",
             "[tuning]",
             "core_count = 2",
+            *([] if any(line.startswith("rpc.access") for line in tuning) else ["rpc.access = 'public'"]),
             *tuning,
         ]
         (config_path := node.directory / "config.toml").write_text("\n".join(lines))

@@ -100,7 +100,7 @@ async def test_search_reports_no_absence_for_a_chain_that_knew_another_key(tmp_p
         shell.assert_success("transfer --key alice --to bob --amount 1 --reference INV-1")
         write_successor(cluster, archive_port)
         archive_config = cluster.directory / "next/predecessor/archive.toml"
-        archive_config.write_text(archive_config.read_text() + "rpc.access = 'private'\n")
+        archive_config.write_text(archive_config.read_text().replace("'public'", "'private'"))
         async with (
             asyncio.timeout(300),
             run_node("validator", cluster.directory / "next/validator-0/config.toml", cluster.addresses[0]),

@@ -78,7 +78,7 @@ def recover_chain(cluster: Cluster, archive_port: int) -> None:
     (cluster.directory / "next/predecessor/archive.toml").write_text(
         "genesis_file = 'genesis.json'\ngenesis_snapshot_file = 'genesis.snapshot'\ndata_directory = 'data'\n"
         f"successor_genesis_file = '../genesis.json'\nrpc_listen = '127.0.0.1:{archive_port}'\n"
-        "[tuning]\ncore_count = 1\n"
+        "[tuning]\ncore_count = 1\nrpc.access = 'public'\n"
     )
 
 

@@ -104,7 +104,7 @@ fn a_parallel_audit_signs_no_token_for_another_chain_and_reports_a_finding_in_it
     (network.tuning.snapshot_interval_blocks, network.tuning.snapshot_min_interval_s) = (40, 0);
     // A writer stores a snapshot after its first volume, whose length is a quarter of the retention.
     network.tuning.history_retention_blocks = Some(400);
-    network.tuning.rpc.access = mesa_node::Access::Private;
+    network.tuning.rpc.access = Some(mesa_node::Access::Private);
     network.tuning.history_store = Some(mesa_objects::HistoryStoreOptions {
         location: store_directory.path().display().to_string(),
         is_writer: true,

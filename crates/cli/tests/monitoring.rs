@@ -211,6 +211,27 @@ fn a_hung_fsync_is_named_and_its_age_is_exported() {
 }
 
 #[test]
+fn lookups_on_a_private_node_need_the_token_of_a_participant() {
+    let mut network = build_network(1);
+    network.tuning.rpc.access = Some(mesa_node::Access::Private);
+    let cluster = LocalCluster::start(PROGRAM, network).unwrap();
+    let path = "/lookup/getBalance?params=%7B%22account%22:3%7D";
+    assert!(build_fetcher(&cluster)(path).1.contains("unauthorized"));
+    let url = format!("http://{}{path}", cluster.get_config(0).monitoring_listen.unwrap());
+    for (key_path, expected) in [
+        (cluster.get_directory().get_wallet_path("alice"), "forbidden"),
+        (cluster.get_config(0).key_file.clone(), r#""balance":"100000000""#),
+    ] {
+        let mut command = std::process::Command::new(PROGRAM);
+        command.args(["token", "--rpc", &cluster.get_rpc_address(0), "--key"]).arg(key_path);
+        let token = String::from_utf8(command.output().unwrap().stdout).unwrap();
+        let request = ureq::get(&url).header("Authorization", format!("Bearer {}", token.trim()));
+        let body = request.config().proxy(None).build().call().unwrap().body_mut().read_to_string().unwrap();
+        assert!(body.contains(expected), "{body}");
+    }
+}
+
+#[test]
 fn the_monitoring_port_answers_lookups_and_no_other_method() {
     let cluster = LocalCluster::start(PROGRAM, build_network(1)).unwrap();
     let fetch = build_fetcher(&cluster);

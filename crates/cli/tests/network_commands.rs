@@ -213,6 +213,7 @@ fn production_network_starts_from_public_keys() {
     cluster.start_stopped().unwrap();
     let status = cluster.wait_until_status(0, |status| status.finalized_height > 0).unwrap();
     assert_eq!(result["chain_id"], status.chain_id.to_string());
+    assert!(cluster.get_config(0).tuning.rpc.is_private());
 }
 
 #[cfg(target_os = "linux")]

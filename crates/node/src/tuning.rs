@@ -4,7 +4,7 @@ use mesa_guard::Strategy;
 use mesa_network::TransportOptions;
 use mesa_objects::HistoryStoreOptions;
 use mesa_rpc::RpcConfig;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 /// Resource limits and performance settings. None of them affects results.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -59,8 +59,17 @@ pub struct Tuning {
     #[serde(skip)]
     pub ignored_keys: Vec<&'static str>,
     /// The limits of the API.
-    #[serde(skip_serializing_if = "RpcConfig::is_default")]
+    #[serde(skip_serializing_if = "RpcConfig::is_default", serialize_with = "serialize_changed_keys")]
     pub rpc: RpcConfig,
+}
+
+/// Omits the default values, because a gateway has other defaults than a validator.
+fn serialize_changed_keys<S: Serializer>(config: &RpcConfig, serializer: S) -> Result<S::Ok, S::Error> {
+    let convert_config =
+        |config: &RpcConfig| toml::Table::try_from(config).map_err(serde::ser::Error::custom);
+    let (mut table, defaults) = (convert_config(config)?, convert_config(&RpcConfig::default())?);
+    table.retain(|key, value| defaults.get(key) != Some(value));
+    table.serialize(serializer)
 }
 
 impl Default for Tuning {

@@ -143,6 +143,7 @@ class Network:
             validator_addresses = {json.dumps([validator.address for validator in validators])}
             [tuning]
             core_count = 2
+            rpc.access = "public"
             history_retention_blocks = {retention_blocks}
             [tuning.history_store]
             cache_bytes = {cache_bytes}

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use mesa_crypto::KeyFile;
-use mesa_node::{Access, read_genesis};
+use mesa_node::read_genesis;
 use mesa_storage::DataDirectory;
 use mesa_types::predecessor::{Predecessor, RetirementQuorum, StakedKey};
 use mesa_types::{ChainId, Genesis, Member, PublicKey, Slot, ValidatorId};
@@ -166,18 +166,17 @@ fn omits_validator(successor: &Genesis, predecessor: &Predecessor) -> bool {
     members.any(|member| successor.validators.iter().all(|validator| validator.key != member.key))
 }
 
-/// Gives the predecessor's archive the `participant_keys` of the validator with `config`, and makes it private if that is.
+/// Gives the predecessor's archive the `access` and the `participant_keys` of the validator with `config`.
 /// A key that `archive.toml` already sets stays.
 fn write_archive_access(config: &Config, directory: &Path) -> Result<()> {
     let (path, rpc) = (directory.join(PREDECESSOR_DIRECTORY).join(ARCHIVE_CONFIG_FILE), &config.tuning.rpc);
-    let is_private = rpc.access == Access::Private;
-    if (!is_private && rpc.participant_keys.is_empty()) || !path.exists() {
+    if (rpc.access.is_none() && rpc.participant_keys.is_empty()) || !path.exists() {
         return Ok(());
     }
     let mut defaults = Table::new();
     defaults.insert("participant_keys".into(), Value::try_from(&rpc.participant_keys)?);
-    if is_private {
-        defaults.insert("access".into(), Value::try_from(rpc.access)?);
+    if let Some(access) = rpc.access {
+        defaults.insert("access".into(), Value::try_from(access)?);
     }
     let update_file = || -> Result<()> {
         let text = add_rpc_defaults(&std::fs::read_to_string(&path)?, defaults)?;

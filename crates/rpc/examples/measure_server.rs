@@ -67,7 +67,8 @@ async fn main() {
         |index, default| std::env::args().nth(index).map_or(default, |text| text.parse().expect("a number"));
     let (rate, batch_size): (usize, usize) = (parse_argument(1, 50_000), parse_argument(2, 50));
     let chain = TestChain::new("measurement", WALLET_COUNT);
-    let server = chain.start_server(RpcConfig::default());
+    let server =
+        chain.start_server(RpcConfig { access: Some(mesa_rpc::Access::Public), ..RpcConfig::default() });
     let transactions = build_transfers(&chain.chain_id, rate * DURATION_SECONDS);
     let (mut sender, mut receiver) = open_stream(&server.address).await.unwrap();
     let start = tokio::time::Instant::now();

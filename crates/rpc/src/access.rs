@@ -6,9 +6,7 @@ pub(crate) mod token_clock;
 mod viewer;
 
 use std::collections::HashMap;
-use std::net::IpAddr;
 
-use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, header};
 use mesa_api::limits::{MAX_CALL_TOKENS, MAX_CONNECTION_TOKENS};
 use mesa_api::{Challenge, ErrorCode, RpcError, TokenClaims, build_clock_error};
@@ -19,49 +17,16 @@ use self::viewer::Viewer;
 use crate::backend::{Backend, RpcResult, check_limit};
 use crate::client::ClientConnection;
 
-/// The headers by which a request shows that it has passed a proxy.
-const PROXY_HEADERS: [&str; 3] = ["x-real-ip", "x-forwarded-for", "forwarded"];
-
-/// Which requests may read everything without a token.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+/// Whether requests need tokens. It never depends on their address, because a proxy or a tunnel can make any request
+/// look local.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Access {
-    /// Those that reach a loopback listener under a loopback `Host`, without a proxy.
-    #[default]
-    Local,
-    /// None.
+    /// Every request needs one. Configurations of release 0.5.0 can have the value `local`.
+    #[serde(alias = "local")]
     Private,
-    /// All.
+    /// Every request may read everything.
     Public,
-}
-
-/// An extension of every HTTP request.
-#[derive(Clone, Copy, Debug)]
-pub struct RequestOrigin {
-    is_local: bool,
-}
-
-/// Another name may belong to a tunnel, or to a web page whose owner has pointed it at this machine.
-fn is_loopback_host(host: &HeaderValue) -> bool {
-    Authority::try_from(host.as_bytes()).is_ok_and(|authority| {
-        match authority.host().trim_matches(['[', ']']).parse::<IpAddr>() {
-            Ok(address) => address.to_canonical().is_loopback() || address.is_unspecified(),
-            Err(_) => authority.host().eq_ignore_ascii_case("localhost"),
-        }
-    })
-}
-
-impl RequestOrigin {
-    pub(crate) fn new(listen_address: IpAddr, headers: &HeaderMap) -> Self {
-        let is_proxied = PROXY_HEADERS.iter().any(|name| headers.contains_key(*name))
-            || !headers.get_all(header::HOST).iter().all(is_loopback_host);
-        Self { is_local: listen_address.to_canonical().is_loopback() && !is_proxied }
-    }
-
-    /// Whether the request has reached a loopback listener under a loopback `Host`, without a proxy.
-    pub(crate) fn is_local(self) -> bool {
-        self.is_local
-    }
 }
 
 /// Who may call a method or subscribe to a topic at all.
@@ -187,17 +152,8 @@ impl Backend {
     }
 
     /// Replaces the credentials of `client` with those of an HTTP request, because a proxy may reuse the connection.
-    pub fn authenticate_request(
-        &self,
-        client: &ClientConnection,
-        origin: RequestOrigin,
-        headers: &HeaderMap,
-    ) -> RpcResult<()> {
-        let needs_token = match self.config.access {
-            Access::Local => !origin.is_local,
-            Access::Private => true,
-            Access::Public => false,
-        };
+    pub fn authenticate_request(&self, client: &ClientConnection, headers: &HeaderMap) -> RpcResult<()> {
+        let needs_token = self.config.is_private();
         let (header, mut credentials) = (headers.get(header::AUTHORIZATION), client.credentials.write());
         if header.is_some()
             && (credentials.needs_token, credentials.header.as_ref()) == (needs_token, header)

@@ -40,8 +40,8 @@ pub struct RpcConfig {
     pub allowed_origins: Vec<String>,
     /// A connection from one of these addresses belongs to the client in its first request's `X-Real-IP` header.
     pub trusted_proxies: Vec<IpAddr>,
-    /// Which requests may read everything without a token (`docs/access.md`).
-    pub access: Access,
+    /// Whether requests need tokens (`docs/access.md`). A node without a value is private.
+    pub access: Option<Access>,
     /// The keys, besides the validators', whose tokens may read everything.
     pub participant_keys: Vec<PublicKey>,
     /// The time from a challenge to the expiry of its token.
@@ -74,7 +74,7 @@ impl Default for RpcConfig {
             idle_timeout_ms: 300_000,
             allowed_origins: Vec::new(),
             trusted_proxies: vec![Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()],
-            access: Access::Local,
+            access: None,
             participant_keys: Vec::new(),
             token_lifetime_seconds: 3600,
             submission_threads: 2,
@@ -89,6 +89,11 @@ impl RpcConfig {
     /// Whether every value is the default.
     pub fn is_default(&self) -> bool {
         *self == Self::default()
+    }
+
+    /// Whether requests need tokens.
+    pub fn is_private(&self) -> bool {
+        self.access != Some(Access::Public)
     }
 
     /// Returns a message that names the first invalid key.

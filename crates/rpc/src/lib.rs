@@ -49,7 +49,7 @@ mod topics;
 mod tracker;
 mod websocket;
 
-pub use access::{Access, RequestOrigin};
+pub use access::Access;
 pub use client::Resource;
 pub use config::RpcConfig;
 pub use follower::{FOLLOWER_QUERY, FollowerSocket};

@@ -22,7 +22,6 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::RpcConfig;
-use crate::access::RequestOrigin;
 use crate::backend::{Backend, check_limit};
 use crate::client_table::{ClientTable, Registration};
 use crate::dispatch::handle_message;
@@ -69,14 +68,13 @@ pub(crate) async fn accept_connections(
     clients: &Arc<ClientTable>,
     backend: Option<&Arc<Backend>>,
 ) -> ! {
-    let listen_address = listener.local_addr().expect("the listener is bound").ip();
     loop {
         match listener.accept().await {
             Ok((socket, address)) => {
                 let registration = clients.register_client(address.ip()).into();
                 tokio::spawn(serve_connection(
                     socket,
-                    (address.ip(), listen_address),
+                    address.ip(),
                     router.clone(),
                     registration,
                     backend.cloned(),
@@ -104,7 +102,7 @@ fn configure_socket(socket: &TcpStream) -> std::io::Result<()> {
 
 async fn serve_connection(
     socket: TcpStream,
-    (address, listen_address): (IpAddr, IpAddr),
+    address: IpAddr,
     router: Router,
     registration: Arc<Registration>,
     backend: Option<Arc<Backend>>,
@@ -119,8 +117,6 @@ async fn serve_connection(
         registration.0.table.identify_client(&registration.0, address, forwarded_address);
         registration.0.record_activity();
         count_call(&registration.0);
-        let origin = RequestOrigin::new(listen_address, request.headers());
-        request.extensions_mut().insert(origin);
         request.extensions_mut().insert(registration.clone());
         router.call(request)
     });
@@ -145,12 +141,11 @@ async fn serve_connection(
 async fn check_token(
     State(backend): State<Arc<Backend>>,
     Extension(registration): Extension<Arc<Registration>>,
-    Extension(origin): Extension<RequestOrigin>,
     request: Request,
     next: Next,
 ) -> Response {
     wait_for_runtime_turn(&registration.0).await;
-    let Err(error) = backend.authenticate_request(&registration.0, origin, request.headers()) else {
+    let Err(error) = backend.authenticate_request(&registration.0, request.headers()) else {
         return next.run(request).await;
     };
     let headers = [(header::CONTENT_TYPE, "application/json"), (header::WWW_AUTHENTICATE, "Bearer")];

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use axum::http::HeaderMap;
 use bytes::Bytes;
 use mesa_api::methods::{GetGenesis, GetStatus, Method};
-use mesa_api::{ErrorCode, RpcError, Watermark};
+use mesa_api::{RpcError, Watermark};
 use mesa_served_check::Reference;
 use mesa_storage::{ChainStore, ReadLevel};
 use mesa_types::block::FIRST_RULES_VERSION;
@@ -14,6 +15,7 @@ use mesa_types::{Block, BlockHeader, ExecutedBlock, Genesis, Hash, ReceiptProof}
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
+use crate::access::Audience;
 use crate::access::masked_proof::StateMask;
 use crate::admission::AdmissionQueue;
 use crate::backend::Backend;
@@ -28,7 +30,7 @@ use crate::read_pool::ReadPool;
 use crate::subscription::dispatcher::Dispatcher;
 use crate::topics::BlockCache;
 use crate::tracker::Tracker;
-use crate::{Access, Admission, InternalSession, Node, RequestOrigin, RpcConfig, RpcStatistics};
+use crate::{Admission, InternalSession, Node, RpcConfig, RpcStatistics};
 
 /// Receives each response or notification, also of a batch over HTTP, before it is written to a client.
 /// It must not block.
@@ -108,12 +110,11 @@ impl RpcServer {
     }
 
     /// Fails unless a request to the monitoring port may use [`Self::handle_message`], which checks no token.
-    pub fn check_lookup(&self, origin: RequestOrigin) -> Result<(), RpcError> {
-        if origin.is_local() || self.backend.config.access == Access::Public {
-            return Ok(());
-        }
-        let message = "this node is private, so lookups need a monitoring_listen on loopback, without a proxy, and a URL with localhost or a loopback address";
-        Err(RpcError::new(ErrorCode::Forbidden, message))
+    /// On a private node, its `headers` need a participant's token.
+    pub fn check_lookup(&self, headers: &HeaderMap) -> Result<(), RpcError> {
+        let client = ClientConnection::new(&self.backend.clients, Source::new(None));
+        self.backend.authenticate_request(&client, headers)?;
+        self.backend.check_audience(&client, "a lookup", Audience::Participants)
     }
 
     /// Opens a session for the validator's own checks, on the current runtime. It is never evicted or closed as idle.

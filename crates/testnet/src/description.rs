@@ -74,11 +74,6 @@ impl NetworkDescription {
         Ok(Self { record_path: path.with_extension("created.json"), ..description })
     }
 
-    /// Iterates over the validators' peer addresses.
-    pub fn iter_addresses(&self) -> impl Iterator<Item = &str> {
-        self.validators.iter().map(|validator| validator.address.as_str())
-    }
-
     /// Fails if `chain_id` was created before, and otherwise returns the chains that were. An installation copies the
     /// created directories, so they do not show whether a chain has run.
     fn check_chain_unused(&self, chain_id: ChainId) -> anyhow::Result<Vec<ChainId>> {

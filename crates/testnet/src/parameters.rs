@@ -89,16 +89,7 @@ pub fn parse_tuning(settings: &[String]) -> anyhow::Result<Tuning> {
     parse_settings(settings).context("a tuning setting is invalid")
 }
 
-/// Like [`parse_tuning`], for validators at `addresses`. Unless those are all on this machine, `rpc.access` defaults to
-/// `private`, because a node cannot recognize a TCP tunnel to its loopback listener.
-pub fn parse_network_tuning<'a>(
-    addresses: impl IntoIterator<Item = &'a str>,
-    settings: &[String],
-) -> anyhow::Result<Tuning> {
-    let is_local = |address| crate::description::parse_address(address).is_ok_and(|(ip, _)| ip.is_loopback());
-    let default = (!addresses.into_iter().all(is_local)).then(|| "rpc.access=private".to_owned());
-    parse_tuning(&Vec::from_iter(default.into_iter().chain(settings.iter().cloned())))
-}
+pub use parse_tuning as parse_network_tuning;
 
 /// A value that is not a TOML value is taken as a string, so strings need no quotes. A key may be `TABLE.KEY`.
 fn parse_settings<T: DeserializeOwned>(settings: &[String]) -> anyhow::Result<T> {
@@ -123,24 +114,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn network_beyond_this_machine_is_private_unless_a_setting_says_otherwise() {
-        use mesa_node::Access;
-        let get_access = |address, settings: &[String]| {
-            parse_network_tuning(["127.0.0.1:9000", address], settings).unwrap().rpc.access
-        };
-        assert_eq!(get_access("127.0.1.2:9000", &[]), Access::Local);
-        assert_eq!(get_access("b.example:9000", &[]), Access::Private);
-        assert_eq!(get_access("192.0.2.1:9000", &["rpc.access=local".into()]), Access::Local);
-    }
-
-    #[test]
     fn settings_parse_numbers_and_unquoted_strings_and_refuse_unknown_keys() {
         let parameters =
             ChainParameters::parse(&["scheme=bls".into(), "slot-duration-ms = 40".into()]).unwrap();
         assert_eq!((parameters.scheme, parameters.slot_duration_ms), (Some(SignatureScheme::Bls), Some(40)));
         assert_eq!(parse_tuning(&["core_count=2".into()]).unwrap().core_count, Some(2));
         let rpc = parse_tuning(&["rpc.access=public".into(), "rpc.read_threads=7".into()]).unwrap().rpc;
-        assert_eq!((rpc.access, rpc.read_threads), (mesa_node::Access::Public, 7));
+        assert_eq!((rpc.access, rpc.read_threads), (Some(mesa_node::Access::Public), 7));
         let error = format!("{:#}", parse_tuning(&["cores=2".into()]).unwrap_err());
         assert!(error.contains("unknown field `cores`"), "{error}");
     }

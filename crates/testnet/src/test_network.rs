@@ -37,7 +37,8 @@ pub struct TestNetwork {
     pub state: InitialState,
     /// Overrides of the genesis defaults.
     pub parameters: ChainParameters,
-    /// Every validator's settings. Without `core_count`, a host's validators divide its cores.
+    /// Every validator's settings. Without `core_count`, a host's validators divide its cores. Without `rpc.access`, a
+    /// network that is entirely on loopback is public.
     pub tuning: Tuning,
 }
 
@@ -97,7 +98,12 @@ impl TestNetwork {
         let shared_core_count = (Tuning::default().get_core_count() / self.validators_per_host).max(1);
         let core_count =
             self.tuning.core_count.or((self.validators_per_host > 1).then_some(shared_core_count));
-        let tuning = Tuning { core_count, ..self.tuning.clone() };
+        let mut tuning = Tuning { core_count, ..self.tuning.clone() };
+        if self.rpc_bind.is_loopback()
+            && self.hosts.iter().all(|host| select_peer_bind_address(host).is_loopback())
+        {
+            tuning.rpc.access.get_or_insert(mesa_node::Access::Public);
+        }
         let chain_id = genesis.compute_chain_id();
         let first_index = host_index * self.validators_per_host;
         (first_index..first_index + self.validators_per_host).into_par_iter().try_for_each(|index| {

@@ -70,10 +70,7 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         Some(path) => {
             let rpc_address = SocketAddr::new(arguments.rpc_bind, arguments.base_port);
             let description = NetworkDescription::read(path)?;
-            let tuning = mesa_testnet::parse_network_tuning(
-                description.iter_addresses(),
-                &arguments.overrides.tuning,
-            )?;
+            let tuning = mesa_testnet::parse_tuning(&arguments.overrides.tuning)?;
             description.write(&directory, rpc_address, &tuning)?
         }
         None => write_test_network(&arguments, &directory)?,

@@ -46,7 +46,7 @@ pub struct Arguments {
 pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let directory = NetworkDirectory::new(&arguments.directory);
     let key_file = arguments.key.as_deref().map(KeyFile::read).transpose()?;
-    let tuning = mesa_testnet::parse_network_tuning([arguments.address.as_str()], &arguments.tuning)?;
+    let tuning = mesa_testnet::parse_tuning(&arguments.tuning)?;
     let mut validator = JoiningValidator {
         key: key_file.map_or_else(SigningKey::generate, |file| file.key),
         address: arguments.address,

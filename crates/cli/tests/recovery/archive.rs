@@ -41,6 +41,7 @@ struct Archive {
     extra_settings: String,
     /// Further lines of `[tuning]`.
     extra_tuning: &'static str,
+    is_private: bool,
     notify_socket_path: Option<std::path::PathBuf>,
 }
 
@@ -62,6 +63,7 @@ impl Archive {
             child: None,
             extra_settings: String::new(),
             extra_tuning: "",
+            is_private: false,
             notify_socket_path: None,
         }
     }
@@ -88,13 +90,14 @@ impl Archive {
         let config = format!(
             "genesis_file = {:?}\ngenesis_snapshot_file = {:?}\ndata_directory = 'data'\nrpc_listen = {:?}\n\
              monitoring_listen = '127.0.0.1:{}'\nvalidator_addresses = {:?}\nsource_addresses = {source_addresses:?}\n\
-             {}[tuning]\ncore_count = 1\n{}snapshot_interval_blocks = 1\nsnapshot_min_interval_s = 1\n",
+             {}[tuning]\ncore_count = 1\nrpc.access = {:?}\n{}snapshot_interval_blocks = 1\nsnapshot_min_interval_s = 1\n",
             cluster.get_directory().get_genesis_path(),
             cluster.get_directory().get_snapshot_path(),
             self.get_address(),
             self.port.base_port + 1,
             validator_addresses,
             self.extra_settings,
+            if self.is_private { "private" } else { "public" },
             self.extra_tuning,
         );
         std::fs::write(self.get_path("config.toml"), config).unwrap();

@@ -50,7 +50,7 @@ impl SealedArchive {
         let config = format!(
             "genesis_file = 'genesis.json'\ngenesis_snapshot_file = 'genesis.snapshot'\ndata_directory = 'data'\n\
              rpc_listen = {address:?}\nsuccessor_genesis_file = {:?}\nsource_addresses = {source_addresses:?}\n\
-             [tuning]\ncore_count = 1\n",
+             [tuning]\ncore_count = 1\nrpc.access = 'public'\n",
             successor_directory.join("genesis.json")
         );
         std::fs::write(&config_path, config).unwrap();

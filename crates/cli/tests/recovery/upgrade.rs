@@ -114,7 +114,7 @@ fn a_network_directory_of_4bffb0f_resumes_with_its_configuration_and_answers() {
 }
 
 /// The fixture is the directory of a released build's one-validator network, which was killed after two payments,
-/// the second of them above its newest snapshot. Only its ports are changed, to free ones.
+/// the second of them above its newest snapshot. Only its ports and its `access` are changed.
 fn assert_network_resumes(fixture_name: &str, other_transaction_count: usize) -> PaymentCluster {
     let mut cluster = LocalCluster::create(PROGRAM, TestNetwork::new_local(1)).unwrap();
     cluster.wipe_validator(0).unwrap();
@@ -136,6 +136,12 @@ fn assert_network_resumes(fixture_name: &str, other_transaction_count: usize) ->
         std::fs::write(path.join(name), Vec::from_iter(text.split('"').map(replace_address)).join("\""))
             .unwrap();
     }
+    // The upgrade step of a development cluster.
+    let config_path = path.join("validator-0/config.toml");
+    let mut table: toml::Table = std::fs::read_to_string(&config_path).unwrap().parse().unwrap();
+    let rpc = table["tuning"].as_table_mut().unwrap().entry("rpc").or_insert(toml::Table::new().into());
+    rpc.as_table_mut().unwrap().insert("access".into(), "public".into());
+    std::fs::write(config_path, table.to_string()).unwrap();
     let payments = serde_json::from_slice(&std::fs::read(path.join("payments.json")).unwrap()).unwrap();
     let mut network = PaymentCluster::resume(cluster, payments);
     network.confirm_payments(0);

@@ -26,7 +26,7 @@ struct FaultyNetwork {
 impl FaultyNetwork {
     fn start(access: mesa_node::Access) -> Self {
         let mut network = TestNetwork::new_local(4);
-        (network.parameters.slot_duration_ms, network.tuning.rpc.access) = (Some(20), access);
+        (network.parameters.slot_duration_ms, network.tuning.rpc.access) = (Some(20), Some(access));
         let shell = Shell::start_network(network);
         let mut addresses = shell.cluster.list_rpc_addresses();
         let proxy = Proxy::start(&addresses[0], None);

@@ -150,7 +150,7 @@ fn a_freeze_is_atomic() {
 fn issuer_freezes_and_unfreezes_deposits_that_a_private_node_hides() {
     let mut network = mesa_testnet::TestNetwork::new_local(1);
     (network.parameters.rules_version, network.parameters.slot_duration_ms) = (Some(4), Some(4));
-    network.tuning.rpc.access = mesa_node::Access::Private;
+    network.tuning.rpc.access = Some(mesa_node::Access::Private);
     let (shell, _proxy) = add_deposit(Shell::start_network(network));
     shell.run_text("market create CHF/ACME --lot-size 1 --tick-size 1 --key operator");
     for (command, expected) in [("freeze", true), ("unfreeze", false)] {

@@ -15,7 +15,7 @@ use crate::shell::Shell;
 fn start_private_network(validator_count: usize) -> Shell {
     let mut network = TestNetwork::new_local(validator_count);
     network.parameters.slot_duration_ms = Some(10);
-    network.tuning.rpc.access = mesa_node::Access::Private;
+    network.tuning.rpc.access = Some(mesa_node::Access::Private);
     Shell::start_network(network)
 }
 
@@ -92,7 +92,7 @@ fn each_payment_of_a_batch_has_its_payer_and_its_own_reference() {
 #[test]
 fn payee_reads_a_batch_without_a_fee() {
     let mut network = TestNetwork::new_local(1);
-    (network.parameters.min_fee, network.tuning.rpc.access) = (Some(0), mesa_node::Access::Private);
+    (network.parameters.min_fee, network.tuning.rpc.access) = (Some(0), Some(mesa_node::Access::Private));
     let shell = Shell::start_network(network);
     for command in [
         "transfer-batch --key alice --asset ACME --payment bob,1,INV-1 --payment carol,2,INV-2",
@@ -247,7 +247,7 @@ fn a_cosigner_learns_that_a_settlement_is_void_and_submits_its_replacement() {
 fn distant_validators_confirm_a_balance_whose_held_amount_changes_in_every_block() {
     let mut network = TestNetwork::new_local(4);
     network.parameters.slot_duration_ms = Some(50);
-    network.tuning.rpc.access = mesa_node::Access::Private;
+    network.tuning.rpc.access = Some(mesa_node::Access::Private);
     let shell = Shell::start_network(network);
     let proxies =
         Vec::from_iter(shell.cluster.list_rpc_addresses().iter().map(|address| Proxy::start(address, None)));

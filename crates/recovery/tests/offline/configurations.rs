@@ -26,7 +26,7 @@ fn the_archive_gets_the_access_settings_that_its_configuration_lacks() {
     let text = std::fs::read_to_string(&path).unwrap();
     config.tuning.rpc.participant_keys = keys.clone();
     for (access, added_text, expected) in [
-        (Access::Local, "", (Access::Local, &keys[..])),
+        (Access::Public, "", (Access::Public, &keys[..])),
         (Access::Private, "# no tuning", (Access::Private, &keys)),
         (Access::Private, "[tuning.history_store]\nlocation = 'store'", (Access::Private, &keys)),
         (Access::Private, "[tuning.rpc]\nmax_connections = 77", (Access::Private, &keys)),
@@ -34,11 +34,11 @@ fn the_archive_gets_the_access_settings_that_its_configuration_lacks() {
         (Access::Private, "[tuning]\nrpc.participant_keys = []", (Access::Private, &[])),
         (Access::Private, "[tuning.rpc]\naccess = 'public'", (Access::Public, &keys)),
     ] {
-        config.tuning.rpc.access = access;
+        config.tuning.rpc.access = Some(access);
         std::fs::write(&path, format!("{text}{added_text}")).unwrap();
         retire_predecessor(&config, &build_retirement_options(&successor), &|_| ()).unwrap();
         let tuning = GatewayConfig::load(&path, Role::Archive).unwrap().tuning;
-        assert_eq!((tuning.rpc.access, &tuning.rpc.participant_keys[..]), expected, "{added_text}");
+        assert_eq!((tuning.rpc.access.unwrap(), &tuning.rpc.participant_keys[..]), expected, "{added_text}");
         assert_eq!(tuning.rpc.max_connections == 77, added_text.contains("77"));
         assert_eq!(tuning.history_store.is_some(), added_text.contains("history_store"));
         assert_eq!(std::fs::read_to_string(&path).unwrap().contains('#'), added_text.contains('#'));
@@ -56,12 +56,12 @@ fn a_later_archive_is_private_with_the_configuration_of_the_first() {
         options.output_directory
     });
     let mut config = Config::load(&network.directory.get_config_path(0)).unwrap();
-    config.tuning.rpc.access = Access::Private;
+    config.tuning.rpc.access = Some(Access::Private);
     retire_predecessor(&config, &build_retirement_options(&first), &|_| ()).unwrap();
     let path = complete.join("predecessor/archive.toml");
     std::fs::copy(first.join("predecessor/archive.toml"), &path).unwrap();
     let archive = GatewayConfig::load(&path, Role::Archive).unwrap();
-    assert_eq!(archive.tuning.rpc.access, Access::Private);
+    assert_eq!(archive.tuning.rpc.access, Some(Access::Private));
     assert_eq!(archive.data_directory, complete.join("predecessor/data"));
 }
 

@@ -98,7 +98,8 @@ fn a_successor_without_a_site_keeps_only_the_named_participants_and_a_private_ar
             .write_successor(dropped, |options| options.membership.destroyed = destroyed.clone())
             .unwrap();
         let mut config = disaster.load_config(0);
-        (config.tuning.rpc.access, config.tuning.rpc.participant_keys) = (Access::Private, keys.to_vec());
+        (config.tuning.rpc.access, config.tuning.rpc.participant_keys) =
+            (Some(Access::Private), keys.to_vec());
         let options = RetirementOptions { destroyed, participant_keys, ..build_options(&successor) };
         // The step can be repeated.
         for _ in 0..2 {
@@ -110,7 +111,7 @@ fn a_successor_without_a_site_keeps_only_the_named_participants_and_a_private_ar
         let archive =
             GatewayConfig::load(&successor.join("predecessor/archive.toml"), Role::Archive).unwrap();
         for rpc in [load_successor_config(&successor, 0).tuning.rpc, archive.tuning.rpc] {
-            assert_eq!((rpc.access, &rpc.participant_keys[..]), (Access::Private, &keys[..kept_count]));
+            assert_eq!((rpc.access, &rpc.participant_keys[..]), (Some(Access::Private), &keys[..kept_count]));
         }
     }
 }

@@ -54,8 +54,7 @@ async fn start_fixture() -> (MutexGuard<'static, ()>, Fixture) {
         max_connections: CONNECTION_COUNT,
         read_threads: 1,
         submission_threads: 1,
-        // Requests with `X-Real-IP` would otherwise need a token.
-        access: mesa_rpc::Access::Public,
+        access: Some(mesa_rpc::Access::Public),
         ..build_config()
     };
     (HEAP_LOCK.lock().await, Fixture::start_with(config).await)

@@ -26,7 +26,7 @@ const ORDER_ID: u64 = 918_273_645;
 
 pub fn build_private_config() -> RpcConfig {
     RpcConfig {
-        access: Access::Private,
+        access: Some(Access::Private),
         participant_keys: vec![derive_key(PARTICIPANT).get_public_key()],
         ..build_config()
     }
@@ -388,13 +388,13 @@ async fn invalid_tokens_are_refused() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn proxied_request_needs_its_own_token_by_default() {
-    let fixture = start_fixture(build_config()).await;
+async fn each_request_of_a_connection_needs_its_own_token() {
+    let fixture = start_fixture(build_private_config()).await;
     let mut stream = tokio::net::TcpStream::connect(&fixture.server.address).await.unwrap();
     let body = encode_call("getBalance", json!({"account": 3}));
     let build_headers = |token: &str| format!("X-Real-IP: 192.0.2.1\r\nAuthorization: Bearer {token}\r\n");
     for (headers, expected) in [
-        (String::new(), r#""balance""#),
+        (String::new(), "unauthorized"),
         ("X-Forwarded-For: 192.0.2.1\r\n".into(), "unauthorized"),
         (build_headers(&sign_token(&fixture, OWNER)), r#""balance""#),
         ("X-Real-IP: 192.0.2.1\r\n".into(), "unauthorized"),

@@ -350,13 +350,8 @@ async fn only_a_trusted_proxy_names_the_client_address() {
     use tokio_tungstenite::tungstenite::client::IntoClientRequest;
     for (proxy, expected) in [([127, 0, 0, 1], [50, 25, 5, 1, 10]), ([192, 0, 2, 1], [50, 25, 5, 1, 1])] {
         let trusted_proxies = vec![proxy.into()];
-        let config = RpcConfig {
-            access: mesa_rpc::Access::Public,
-            trusted_proxies,
-            max_connections: 100,
-            max_subscriptions: 100,
-            ..build_config()
-        };
+        let config =
+            RpcConfig { trusted_proxies, max_connections: 100, max_subscriptions: 100, ..build_config() };
         let fixture = Fixture::start_with(config).await;
         let (mut sockets, mut counts) = (Vec::new(), [0; 5]);
         for (count, client) in counts.iter_mut().zip(["1::1", "1::2", "1::3", "1::4", "2::1"]) {

@@ -199,22 +199,18 @@ async fn removed_validator_loses_its_rights_on_an_open_connection() {
     assert_eq!(get_error_name(&receive_json(&mut waiting_socket).await), "forbidden");
 }
 
+/// nginx's default `proxy_pass` sends the node's own address as `Host`, and no forwarding header.
 #[tokio::test(flavor = "multi_thread")]
-async fn only_a_loopback_host_needs_no_token_by_default() {
-    let fixture = start_fixture(build_config()).await;
-    let body = encode_call("getBalance", json!({"account": 3}));
-    for (hosts, expected) in [
-        (&["LocalHost", "localhost:1", "127.0.0.2:8900", "[::1]:8900"], r#""balance""#),
-        (&["rebound.test", "localhost.test:1", "192.0.2.1:8900", "127.0.0.1.test"], "unauthorized"),
-    ] {
-        for host in hosts {
-            let mut stream = tokio::net::TcpStream::connect(&fixture.server.address).await.unwrap();
-            let headers = format!("Host: {host}\r\nConnection: close\r\nContent-Length: {}", body.len());
-            stream.write_all(format!("POST / HTTP/1.1\r\n{headers}\r\n\r\n{body}").as_bytes()).await.unwrap();
-            let mut response = String::new();
-            stream.read_to_string(&mut response).await.unwrap();
-            assert!(response.contains(expected), "Host is {host}, and the response is {response:?}");
-        }
+async fn request_that_looks_local_needs_a_token_by_default() {
+    for access in [None, serde_json::from_value(json!("local")).unwrap()] {
+        let fixture = start_fixture(mesa_rpc::RpcConfig { access, ..build_config() }).await;
+        let (address, body) = (&fixture.server.address, encode_call("getBalance", json!({"account": 3})));
+        let mut stream = tokio::net::TcpStream::connect(address).await.unwrap();
+        let headers = format!("Host: {address}\r\nConnection: close\r\nContent-Length: {}", body.len());
+        stream.write_all(format!("POST / HTTP/1.0\r\n{headers}\r\n\r\n{body}").as_bytes()).await.unwrap();
+        let mut response = String::new();
+        stream.read_to_string(&mut response).await.unwrap();
+        assert!(response.contains("unauthorized"), "access is {access:?}, and the response is {response:?}");
     }
 }
 

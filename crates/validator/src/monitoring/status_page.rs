@@ -3,16 +3,16 @@
 use std::sync::Arc;
 
 use axum::extract::{Path, Query, State};
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::{Extension, Json, Router};
+use axum::{Json, Router};
 use mesa_api::Method;
 use mesa_api::methods::{
     FindTransactions, FindWallets, GetAssets, GetBalance, GetBalances, GetBlock, GetFills, GetHistory,
     GetHold, GetHolds, GetMarkets, GetOrders, GetTransaction, GetTransactionByNonce, GetWallet,
 };
-use mesa_rpc::{Node, RequestOrigin};
+use mesa_rpc::Node;
 use mesa_storage::ReadLevel;
 use mesa_types::ValidatorId;
 use serde::Deserialize;
@@ -129,9 +129,9 @@ async fn answer_lookup(
     State(monitor): State<Arc<Monitor>>,
     Path(method): Path<String>,
     Query(query): Query<LookupQuery>,
-    Extension(origin): Extension<RequestOrigin>,
+    headers: HeaderMap,
 ) -> Response {
-    if let Err(error) = monitor.sources.server.check_lookup(origin) {
+    if let Err(error) = monitor.sources.server.check_lookup(&headers) {
         return Json(json!({"jsonrpc": "2.0", "id": 0, "error": error})).into_response();
     }
     if !LOOKUP_METHODS.contains(&method.as_str()) {

@@ -326,7 +326,7 @@ fn check_start_on_full_disk(case: FullDiskCase) {
     assert_eq!(read_first_stored_height(&data_path), 1, "no archive has answered");
 
     let address = archive.get_address();
-    archive.extra_tuning = if is_private { "rpc.access = 'private'\n" } else { "" };
+    archive.is_private = is_private;
     archive.start_process(&network.cluster, &[]);
     archive.wait_until_status(&network, |status| {
         // This process has no token, so only the validator can tell when a private archive serves its blocks.

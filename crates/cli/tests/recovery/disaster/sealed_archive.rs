@@ -24,7 +24,14 @@ impl SealedArchive {
         let directory = network.cluster.get_directory().get_path().join(output_directory).join("predecessor");
         let (address, path) = (format!("127.0.0.1:{}", port.base_port), directory.join("started.toml"));
         let text = std::fs::read_to_string(directory.join("archive.toml")).unwrap();
-        std::fs::write(&path, format!("{added_keys}\n{}", text.replace("127.0.0.1:8890", &address))).unwrap();
+        // Until `mesa recover retire` has copied a validator's access settings, the file has none.
+        let has_access = text.contains("access") || added_keys.contains("access");
+        let access = if has_access { "" } else { "tuning.rpc.access = 'public'" };
+        std::fs::write(
+            &path,
+            format!("{added_keys}\n{access}\n{}", text.replace("127.0.0.1:8890", &address)),
+        )
+        .unwrap();
         let mut command = Command::new(PROGRAM);
         command.args(["archive", "--config"]).arg(path).env("RUST_LOG", "warn");
         let archive = Self { address, child: mesa_testnet::spawn_child(command).unwrap() };

@@ -90,7 +90,7 @@ fn retired_keys_give_no_forged_set_to_a_joining_validator_or_an_archive() {
     let config = format!(
         "genesis_file = 'genesis.json'\ngenesis_snapshot_file = 'genesis.snapshot'\ndata_directory = 'data'\n\
          rpc_listen = '127.0.0.1:{}'\nvalidator_addresses = {:?}\nsource_addresses = {:?}\ntrusted_set = '{}'\n\
-         tuning.core_count = 1",
+         tuning = {{ core_count = 1, rpc.access = 'public' }}",
         port.base_port,
         genuine.list_rpc_addresses(),
         forged.list_rpc_addresses(),
@@ -113,7 +113,7 @@ fn retired_keys_give_no_forged_set_to_an_archive_without_a_trusted_set() {
         (genuine.get_directory().get_path().join("archive.toml"), PortReservation::reserve_ports(1).unwrap());
     let config = format!(
         "genesis_file = 'genesis.json'\ngenesis_snapshot_file = 'genesis.snapshot'\ndata_directory = 'data'\n\
-         rpc_listen = '127.0.0.1:{}'\nvalidator_addresses = {:?}\nsource_addresses = {:?}\ntuning.core_count = 1",
+         rpc_listen = '127.0.0.1:{}'\nvalidator_addresses = {:?}\nsource_addresses = {:?}\ntuning = {{ core_count = 1, rpc.access = 'public' }}",
         port.base_port,
         genuine.list_rpc_addresses(),
         forged.list_rpc_addresses(),
@@ -133,7 +133,7 @@ fn a_trusted_set_of_another_chain_fails_at_once_with_the_remedy() {
     let port = PortReservation::reserve_ports(1).unwrap();
     let config = format!(
         "genesis_file = 'genesis.json'\ngenesis_snapshot_file = 'genesis.snapshot'\ndata_directory = 'data'\n\
-         rpc_listen = '127.0.0.1:{}'\nvalidator_addresses = {:?}\ntrusted_set = '{hash}'\ntuning.core_count = 1",
+         rpc_listen = '127.0.0.1:{}'\nvalidator_addresses = {:?}\ntrusted_set = '{hash}'\ntuning = {{ core_count = 1, rpc.access = 'public' }}",
         port.base_port,
         cluster.list_rpc_addresses(),
     );

@@ -21,8 +21,10 @@ export class Catalog {
   addresses = new Map();
 
   async fetchResult(path, query) {
+    const token = document.getElementById("lookup-token").value.trim();
+    const headers = token ? { authorization: `Bearer ${token}` } : {};
     try {
-      return await fetchJson(`${path}?${new URLSearchParams(query)}`, LOOKUP_TIMEOUT_MS);
+      return await fetchJson(`${path}?${new URLSearchParams(query)}`, LOOKUP_TIMEOUT_MS, headers);
     } catch (error) {
       this.isProvisional ||= ["TimeoutError", "TypeError"].includes(error.name);
       throw new Error(`the validator did not answer: ${error.message}`);

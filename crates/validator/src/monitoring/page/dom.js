@@ -48,8 +48,8 @@ export function createTable(headings, rows) {
   return createElement("table", {}, head, body);
 }
 
-export async function fetchJson(path, timeoutMs) {
-  const response = await fetch(path, { cache: "no-store", signal: AbortSignal.timeout(timeoutMs) });
+export async function fetchJson(path, timeoutMs, headers = {}) {
+  const response = await fetch(path, { cache: "no-store", headers, signal: AbortSignal.timeout(timeoutMs) });
   if (!response.ok) throw new Error(`HTTP status is ${response.status}, expected 200`);
   return response.json();
 }
