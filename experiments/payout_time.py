@@ -61,6 +61,7 @@ def time_payout(
     name, amount = f"list-{number}", "0.03" if row_count > 10 else f"{number + 1}.00"
     rows = (f"{payees[index % len(payees)]},{amount},{asset},{name}-{index}\n" for index in range(row_count))
     Path(f"{name}.csv").write_text("wallet,amount,asset,reference\n" + "".join(rows))
+    options += f" --expect-total {float(amount) * row_count:.2f}"
     summary = time_command(label, program, f"payout {name}.csv {options}")
     assert summary["paid"] == row_count, summary
 

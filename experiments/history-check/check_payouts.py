@@ -63,6 +63,8 @@ def run_payout(path, state_directory, *arguments, timeout=90):
     """Returns (exit status, output). The status is None if the command was killed after timeout."""
     command = [BINARY, "payout", path, "--key", "alice", "--allow-wallet-ids", "--rpc", ",".join(ADDRESSES)]
     command += ["--state-dir", state_directory, "--commitment", "finalized", *arguments]
+    total = sum(float(line.split(",")[1]) for line in Path(path).read_text().splitlines()[1:])
+    command += ["--expect-total", f"{total:.2f}"]
     try:
         result = subprocess.run(command, capture_output=True, text=True, timeout=timeout, check=False)
     except subprocess.TimeoutExpired:

@@ -145,7 +145,7 @@ async def run_payout(case: Case) -> None:
     """The first row is paid already."""
     rows = [f"{case.get_address(1)},{terms}\n" for terms in ("1.00,EARLIER", "0.07,NEW")]
     (case.directory / "rows.csv").write_text("wallet,amount,reference\n" + "".join(rows))
-    await case.run_command(0, "payout rows.csv --asset EUR --skip-paid")
+    await case.run_command(0, "payout rows.csv --asset EUR --skip-paid --expect-total 1.07")
 
 
 async def run_python(case: Case) -> None:

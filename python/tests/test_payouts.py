@@ -64,7 +64,7 @@ async def test_false_state_wastes_no_confirmation(validators: Cluster, fault: st
         run_relay(validators.addresses[2], has_answered) as third_address,
     ):
         payout = f"payout {fault}.csv --key alice --asset EUR --chain-id {validators.chain_id} --output json"
-        payout += f" --rpc {faulty_address},{second_address},{third_address}"
+        payout += f" --expect-total 50 --rpc {faulty_address},{second_address},{third_address}"
         transfer = f"transfer --key alice --to bob --asset EUR --amount 50 --reference {fault}"
         # The history of the paying account lacks the first command's nonce.
         for command in ("wallet skip-nonce --key alice", f"{payout} --dry-run", transfer):
@@ -86,7 +86,8 @@ def test_slow_signer_does_not_keep_rounds_small(cluster: Cluster) -> None:
     (directory / "rows.csv").write_text(f"wallet,amount,reference\n{rows}")
     run_command(
         cluster,
-        "payout rows.csv --key external.json --asset EUR --single-transfers --signer-command ./signer",
+        "payout rows.csv --key external.json --asset EUR --expect-total 33"
+        " --single-transfers --signer-command ./signer",
     )
     calls = [json.loads(line) for line in (directory / "calls").read_text().splitlines()]
     # The second round has the other 17 rows if the first 16 were sent in under 16/17 of 4 s.

@@ -170,7 +170,8 @@ async def test_programs_and_commands_sign_in_an_hsm(
     run_mesa("draft submit draft.json")
     rows = "".join(f"2,0.01,EUR,INV-{index}\n" for index in range(100))
     (tmp_path / "list.csv").write_text(f"wallet,amount,asset,reference\n{rows}")
-    assert json.loads(run_mesa(f"payout list.csv --key hsm.json --output json {option}"))["paid"] == 100
+    payout = f"payout list.csv --key hsm.json --expect-total 1 --output json {option}"
+    assert json.loads(run_mesa(payout))["paid"] == 100
 
     wallet = await Wallet.open(client, signer)
     assert all(map(is_applied, await wallet.execute_instructions([PAYMENT] * 100)))

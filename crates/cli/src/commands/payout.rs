@@ -195,7 +195,12 @@ impl<'a> Payout<'a> {
             .read_text(&arguments.file)
             .with_context(|| format!("cannot read {}", arguments.file.display()))?;
         let sender = arguments.signer.open_sender(&arguments.network).await?;
-        let rows = arguments.file_arguments.parse_rows(&text, &sender.catalog, sender.wallet.get_id())?;
+        let rows = arguments.file_arguments.parse_rows(
+            &text,
+            &sender.catalog,
+            sender.wallet.get_id(),
+            arguments.dry_run,
+        )?;
         // Release ff3b092f matches neither a batch's references nor one with an id, so it would pay a copy of the file
         // again. It cannot connect to a network with a later genesis version.
         let are_payers_upgraded =

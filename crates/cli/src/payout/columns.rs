@@ -3,6 +3,7 @@
 use anyhow::{Context, anyhow, bail, ensure};
 use csv::StringRecord;
 
+use super::dates::DateOrder;
 use super::ignored::contains_text;
 use super::records::iter_records;
 use super::sheet::SheetOptions;
@@ -35,6 +36,7 @@ pub enum Role {
     Untitled,
     /// `--ignore-column` names it.
     Ignored,
+    /// Its title and cells must state no restriction.
     Unknown,
 }
 
@@ -42,7 +44,7 @@ pub enum Role {
 const TITLES: [(Role, &str); 10] = [
     (Role::Wallet, "wallet walletid walletaddress recipient to"),
     (Role::Asset, "asset currency currencycode ccy"),
-    (Role::Reference, "reference ref memo"),
+    (Role::Reference, "reference ref memo paymentreference paymentref"),
     (Role::PaymentId, "paymentid"),
     (
         Role::Payer,
@@ -74,6 +76,7 @@ pub struct Columns {
     pub payment_id: Option<usize>,
     pub count: usize,
     pub delimiter: u8,
+    pub date_order: DateOrder,
 }
 
 /// Whether the space-separated `list` has `word`.
@@ -124,12 +127,24 @@ impl Columns {
         for delimiter in DELIMITERS {
             for (line, titles) in iter_records(text, delimiter).take(MAX_TITLE_ROWS) {
                 let columns = Self::parse_header(line, titles, delimiter, options.ignored_columns);
-                if let Some(columns) = columns.with_context(|| format!("line {line}"))? {
+                if let Some(mut columns) = columns.with_context(|| format!("line {line}"))? {
+                    columns.date_order = columns.infer_date_order(text);
                     return Ok(columns);
                 }
             }
         }
         bail!("no header row, expected the columns wallet and amount, and optionally asset and reference")
+    }
+
+    fn infer_date_order(&self, text: &str) -> DateOrder {
+        if !self.roles.contains(&Role::Date) {
+            return DateOrder::Unknown;
+        }
+        let list_dates = |(_, record): (u64, StringRecord)| {
+            let cells = self.iter_cells(&record).filter(|(role, ..)| *role == Role::Date);
+            Vec::from_iter(cells.map(|(.., cell)| cell.to_owned()))
+        };
+        DateOrder::infer_from_dates(iter_records(text, self.delimiter).flat_map(list_dates))
     }
 
     /// Returns `None` if `titles` lacks the wallet or the amount.
@@ -173,6 +188,7 @@ impl Columns {
             payment_id,
             count,
             delimiter,
+            date_order: DateOrder::Unknown,
         }))
     }
 

@@ -24,6 +24,47 @@ const DATE_FORMATS: [&str; 15] = [
     "%B %d %Y",
 ];
 
+/// How a file writes dates such as `05/01/2027`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DateOrder {
+    DayFirst,
+    MonthFirst,
+    Unknown,
+}
+
+impl DateOrder {
+    /// Returns the only order in which all of `dates` are valid, if there is one.
+    pub fn infer_from_dates(dates: impl Iterator<Item = String>) -> Self {
+        let (mut has_day_first, mut has_month_first) = (false, false);
+        for date in dates {
+            // After two digits of a year, the order is unknown too.
+            if let [first, second, year] = Vec::from_iter(date.splitn(3, ['/', '-']))[..]
+                && year.bytes().take_while(u8::is_ascii_digit).count()
+                    >= if date.contains('/') { 2 } else { 4 }
+                && let (Ok(first @ 1..=31), Ok(second @ 1..=31)) = (first.parse::<u8>(), second.parse::<u8>())
+            {
+                has_day_first |= first > 12;
+                has_month_first |= second > 12;
+            }
+        }
+        match (has_day_first, has_month_first) {
+            (true, false) => Self::DayFirst,
+            (false, true) => Self::MonthFirst,
+            _ => Self::Unknown,
+        }
+    }
+
+    fn list_readings(self, text: &str) -> Vec<Date> {
+        let is_excluded = |format: &str| match self {
+            Self::DayFirst => format.starts_with("%m"),
+            Self::MonthFirst => format.starts_with("%d/%m") || format.starts_with("%d-%m"),
+            Self::Unknown => false,
+        };
+        let formats = DATE_FORMATS.iter().filter(|format| !is_excluded(format));
+        formats.filter_map(|format| parse_date(format, text)).collect()
+    }
+}
+
 fn parse_date(format: &str, text: &str) -> Option<Date> {
     let date = Date::strptime(format, text).ok()?;
     match date.year() {
@@ -42,18 +83,25 @@ pub fn parse_first_month(word: &str) -> Option<i8> {
 }
 
 /// Whether `text` is a time of day such as `18:30` or `18:30:00.000`.
-pub fn is_time(text: &str) -> bool {
+fn is_time(text: &str) -> bool {
     text.contains(':') && text.bytes().all(|byte| byte.is_ascii_digit() || b":.".contains(&byte))
 }
 
+/// Whether `text` is a date, other than a plain number, of which every reading is after `today`.
+pub fn is_future_date(text: &str, today: Date, order: DateOrder) -> bool {
+    let has_date_form =
+        text.bytes().filter(u8::is_ascii_digit).count() >= 3 && text.contains(['-', '/', '.', ' ']);
+    has_date_form && order.list_readings(text).into_iter().min().is_some_and(|date| date > today)
+}
+
 /// Fails unless every reading of `text` is `today` or earlier. A time of day other than midnight needs an earlier day.
-pub fn check_reached_date(text: &str, today: Date) -> anyhow::Result<()> {
+pub fn check_reached_date(text: &str, today: Date, order: DateOrder) -> anyhow::Result<()> {
     // An ISO date has one reading, and each format that fails allocates an error.
     if text.len() == 10 && text.parse().is_ok_and(|date: Date| date.year() >= 2000 && date <= today) {
         return Ok(());
     }
     if let Ok(timestamp) = text.replace(" UTC", "Z").parse::<Timestamp>() {
-        return check_reached_date(&TimeZone::system().to_datetime(timestamp).to_string(), today);
+        return check_reached_date(&TimeZone::system().to_datetime(timestamp).to_string(), today, order);
     }
     let text = &text.replace(" 12:00:00 AM", "").replace(" 12:00 AM", "");
     let parts = text.trim_end_matches(" AM").trim_end_matches(" PM").rsplit_once([' ', 'T']);
@@ -61,8 +109,12 @@ pub fn check_reached_date(text: &str, today: Date) -> anyhow::Result<()> {
     let (date_text, time) = parts.unwrap_or((text, ""));
     // A spreadsheet's serial number, such as 46400, has a false reading without separators.
     let is_serial_number = date_text.len() != 8 && date_text.bytes().all(|byte| byte.is_ascii_digit());
-    let dates = Vec::from_iter(DATE_FORMATS.iter().filter_map(|format| parse_date(format, date_text)));
-    ensure!(!dates.is_empty() && !is_serial_number, "expected a date such as {today}");
+    ensure!(
+        date_text.is_empty() || !is_serial_number,
+        "expected a date such as {today}, not a spreadsheet's day number, whose origin differs between programs"
+    );
+    let dates = order.list_readings(date_text);
+    ensure!(!dates.is_empty(), "expected a date such as {today}");
     let is_midnight = !time.contains(|digit| ('1'..='9').contains(&digit));
     let reached_count = dates.iter().filter(|date| **date < today || **date == today && is_midnight).count();
     ensure!(reached_count > 0, "expected {today} or earlier, because a payout pays now");
@@ -84,7 +136,7 @@ mod tests {
                        15 March 2027;Mar 15, 2027;2027-03-15 00:00:00;2027-03-14T18:30:00;2027-03-13T18:30:00Z;\
                        3/15/2027 12:00:00 AM;3/14/2027 6:30 PM;2027-03-12 10:00:00+01;2027-03-12 10:00:00 UTC";
         for text in reached.split(';') {
-            assert!(check_reached_date(text, today).is_ok(), "{text}");
+            assert!(check_reached_date(text, today, DateOrder::Unknown).is_ok(), "{text}");
         }
         for (texts, expected) in [
             ("2027-03-16;16.03.2027;31/01/99;20990131;1 Apr 2027;2027-03-15 18:00", "or earlier"),
@@ -93,7 +145,7 @@ mod tests {
             (";tomorrow;46400;200199;01022099;2027-02-30;2027-03-01 or later", "expected a date"),
         ] {
             for text in texts.split(';') {
-                let error = check_reached_date(text, today).expect_err(text).to_string();
+                let error = check_reached_date(text, today, DateOrder::Unknown).expect_err(text).to_string();
                 assert!(error.contains(expected), "{text}: {error}");
             }
         }

@@ -8,9 +8,9 @@ use mesa_api::{AddressError, AssetInfo, WalletName};
 use mesa_types::{AssetId, WalletId};
 use serde::{Deserialize, Serialize};
 
-use super::cell::{DecimalSeparator, is_unit_of, parse_cell_amount};
+use super::cell::{DecimalSeparator, parse_cell_amount};
 use super::columns::{Columns, Role};
-use super::conditions::{check_conditions, check_row_start, find_unknown_word};
+use super::conditions::{check_conditions, check_row_start};
 use super::ignored::{contains_text, format_option};
 use super::misreads::{
     check_alignment, check_extra_cells, check_hidden_rows, check_implied_asset, check_text_line,
@@ -18,7 +18,8 @@ use super::misreads::{
 };
 use super::payment_ids::{append_payment_id, find_repeated_ids};
 use super::records::{RawRecord, iter_raw_records};
-use super::totals::{RowShape, find_total_rows};
+use super::restrictions::PaymentTerms;
+use super::total_lines::{check_total_lines, is_total_line};
 use crate::wallet::arguments::parse_reference;
 use crate::wallet::catalog::Catalog;
 
@@ -56,8 +57,6 @@ pub struct SheetOptions<'a> {
     pub ignored_columns: &'a [String],
     pub ignored_lines: &'a [String],
     pub may_have_comments: bool,
-    /// The lines that resemble a total row, and are payments.
-    pub not_total_lines: &'a [u64],
 }
 
 pub(super) fn parse_wallet_cell(cell: &str) -> Result<WalletName, AddressError> {
@@ -177,7 +176,7 @@ pub fn report_line_errors(errors: &[(u64, String)]) -> anyhow::Result<()> {
 #[derive(Default)]
 struct Sheet {
     rows: Vec<Row>,
-    shapes: Vec<RowShape>,
+    total_lines: Vec<(u64, StringRecord)>,
     /// The titles, comments and footers that no option names, with their lines.
     text_lines: Vec<(u64, String)>,
     errors: Vec<(u64, String)>,
@@ -205,10 +204,10 @@ impl Sheet {
                 "a quoted cell is not closed on this line, so the wallet or the amount would come from another row; \
                  remove its quotation marks or its line break"
             );
-            let row = parse_row(line, record, columns, options)?;
-            let symbol = &options.catalog.get_asset(row.payment.asset)?.symbol;
-            self.shapes.push(RowShape::new(line, record, &row.payment, symbol, row.has_address));
-            self.rows.push(row);
+            match is_total_line(record, columns) {
+                true => self.total_lines.push((line, record.clone())),
+                false => self.rows.push(parse_row(line, record, columns, options)?),
+            }
         } else {
             ensure!(
                 !resembles_payment(&Vec::from_iter(record), columns, options),
@@ -231,32 +230,29 @@ impl Sheet {
         Ok(())
     }
 
-    /// Adds an error for each column and text line that is not understood, and returns the options that ignore them.
-    fn refuse_unknown_parts(&mut self, columns: &Columns, options: &SheetOptions<'_>) -> BTreeSet<String> {
-        let mut remedies = BTreeSet::new();
-        for (_, title, _) in columns.iter_cells(&columns.titles).filter(|(role, ..)| *role == Role::Unknown) {
-            self.errors.push((columns.line, format!("column {title:?} is unknown")));
-            remedies.insert(format_option("ignore-column", title));
-        }
+    /// Adds an error for each column title and text line that states a restriction, and returns the options that
+    /// ignore them.
+    fn refuse_restrictions(&mut self, columns: &Columns, options: &SheetOptions<'_>) -> BTreeSet<String> {
         let asset_ids = BTreeSet::from_iter(self.rows.iter().map(|row| row.payment.asset));
         let assets =
             Vec::from_iter(options.catalog.assets.iter().filter(|asset| asset_ids.contains(&asset.id)));
-        let is_common_unit = |word: &str| {
-            options.catalog.assets.iter().any(|asset| is_unit_of(word, asset))
-                && assets.iter().all(|asset| is_unit_of(word, asset))
-        };
-        let unknown_lines = (self.text_lines.iter()).filter_map(|(line, text)| {
-            Some((*line, text, find_unknown_word(text, is_common_unit, options.today)?))
+        let terms = PaymentTerms::new(&assets, columns, options);
+        let titles = columns.iter_cells(&columns.titles).filter(|(role, ..)| *role == Role::Unknown);
+        let titles = titles.map(|(_, title, _)| (columns.line, "ignore-column", title));
+        let texts = titles.chain(self.text_lines.iter().map(|(line, text)| (*line, "ignore-line", &**text)));
+        let restrictions = texts.filter_map(|(line, option, text)| {
+            Some((line, option, text, terms.find_title_restriction(text)?))
         });
-        for (line, text, word) in unknown_lines.take(MAX_REPORTED_ERRORS) {
-            self.errors.push((line, format!("{text:?} is no payment, and has the unknown word {word:?}")));
-            remedies.insert(format_option("ignore-line", text));
+        let mut remedies = BTreeSet::new();
+        for (line, option, text, part) in restrictions.take(MAX_REPORTED_ERRORS) {
+            self.errors.push((line, format!("{part:?} in {text:?} may restrict the payments")));
+            remedies.insert(format_option(option, text));
         }
         remedies
     }
 }
 
-/// Parses every row of `text`, or reports each row that is invalid and each part that is not understood.
+/// Parses every row of `text`, or reports each row that is invalid and each part that states a restriction.
 pub fn parse_sheet(text: &str, options: &SheetOptions<'_>) -> anyhow::Result<Vec<Row>> {
     let text = text.replace("\r\n", "\n").replace('\r', "\n");
     let columns = Columns::find_header(&text, options)?;
@@ -275,13 +271,15 @@ pub fn parse_sheet(text: &str, options: &SheetOptions<'_>) -> anyhow::Result<Vec
             sheet.errors.push((line, format!("{error:#}")));
         }
     }
-    let remedies = Vec::from_iter(sheet.refuse_unknown_parts(&columns, options)).join(" ");
-    sheet.errors.extend(find_total_rows(&sheet.shapes, options.not_total_lines));
+    if sheet.errors.is_empty() && !sheet.rows.is_empty() {
+        sheet.errors = check_total_lines(&sheet.total_lines, &sheet.rows, &columns, options);
+    }
+    let remedies = Vec::from_iter(sheet.refuse_restrictions(&columns, options)).join(" ");
     sheet.errors.extend(find_repeated_ids(&sheet.rows));
     sheet.errors.sort();
     match report_line_errors(&sheet.errors) {
         Err(error) if !remedies.is_empty() => bail!(
-            "{error}\nIf the unknown parts change no payment's unit, payer, direction, status or date, add:\n  {remedies}"
+            "{error}\nIf those parts change no payment's unit, payer, direction, status or date, add:\n  {remedies}"
         ),
         result => result?,
     }

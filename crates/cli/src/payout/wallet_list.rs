@@ -7,7 +7,7 @@ use mesa_types::WalletId;
 use super::columns::{DELIMITERS, MAX_TITLE_ROWS, Role, classify_title, find_column};
 use super::records::{RawRecord, iter_raw_records, iter_records};
 use super::sheet::parse_wallet_cell;
-use super::totals::is_total_label;
+use super::total_lines::is_total_label;
 use crate::wallet::catalog::Catalog;
 
 /// Whether a line inside a cell of `record`, or two of its lines, have a wallet in `column`.

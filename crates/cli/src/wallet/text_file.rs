@@ -31,7 +31,7 @@ impl EncodingArguments {
         let (text, encoding, has_errors) = self.encoding.decode(&bytes);
         ensure!(
             !has_errors,
-            "it is not {} text; save it as CSV UTF-8, or set --encoding windows-1252 or another",
+            "it is not {} text; unpack it or save it as CSV UTF-8, or set --encoding windows-1252 or another",
             encoding.name()
         );
         Ok(text.into_owned())

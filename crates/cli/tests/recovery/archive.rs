@@ -378,7 +378,7 @@ fn a_network_is_restored_from_an_archive_after_every_disk_is_lost() {
     for name in ["pay.csv", "copy.csv"] {
         std::fs::write(directory.get_path().join(name), "wallet,amount,asset\n3,7,EUR\n").unwrap();
     }
-    run_command(&format!("payout pay.csv --key {key_path} --trust-node")).unwrap();
+    run_command(&format!("payout pay.csv --expect-total 7 --key {key_path} --trust-node")).unwrap();
     let [archived_transfer, lost_transfer] =
         [1, 2].map(|amount| format!("transfer --key {key_path} --to 3 --asset EUR --amount {amount}"));
     // The transaction applies, but the command cannot report that.
@@ -449,7 +449,7 @@ fn a_network_is_restored_from_an_archive_after_every_disk_is_lost() {
     }
 
     for (name, expected) in [("pay.csv", "began on chain"), ("copy.csv", "--old-archive")] {
-        let message = run_command(&format!("payout {name} --key {key_path}")).unwrap_err();
+        let message = run_command(&format!("payout {name} --expect-total 7 --key {key_path}")).unwrap_err();
         assert!(message.contains(expected), "{message}");
     }
     for transfer in [&archived_transfer, &lost_transfer] {

@@ -3,6 +3,8 @@
 mod archive;
 mod block_times;
 mod catch_up;
+#[path = "../control_total/mod.rs"]
+mod control_total;
 mod disaster;
 mod ended_cursors;
 mod gateway;

@@ -11,6 +11,7 @@ use crate::support::PROGRAM;
 fn build_wallet_command(directory: &Path, rpc_address: &str, arguments: &str) -> Command {
     let mut command = Command::new(PROGRAM);
     command.args(arguments.split(' ')).current_dir(directory).env("MESA_ALLOW_WALLET_IDS", "true");
+    command.args(crate::control_total::list_total_options(directory, arguments));
     command.envs([("MESA_RPC", rpc_address), ("MESA_STATE_DIR", "state"), ("MESA_KEY", "dave.json")]);
     command
 }

@@ -107,6 +107,7 @@ impl Shell {
     fn build_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(PROGRAM);
         command.args(arguments.split(' ')).current_dir(&self.directory).env("MESA_RPC", &self.rpc_address);
+        command.args(crate::control_total::list_total_options(&self.directory, arguments));
         command.envs([("MESA_STATE_DIR", "state"), ("MESA_KEY", "wallets/alice.json")]);
         command.envs(self.old_archives.iter().map(|addresses| ("MESA_OLD_ARCHIVE", addresses)));
         command

@@ -56,9 +56,11 @@ fn the_interrupted_commands_and_the_export_of_5375cf57_resume() {
     fixture.wait_until_status(GATEWAY_PORT_OFFSET, |status| status["node"]["condition"]["state"] == "ready");
 
     let rpc = format!("--rpc 127.0.0.1:{}", fixture.ports.base_port + GATEWAY_PORT_OFFSET);
-    for (wallet, command) in
-        [("alice", "resolve"), ("operator", "resolve"), ("carol", "payout payroll.csv --id payroll")]
-    {
+    for (wallet, command) in [
+        ("alice", "resolve"),
+        ("operator", "resolve"),
+        ("carol", "payout payroll.csv --id payroll --expect-total 3"),
+    ] {
         fixture.run_command(&format!(
             "{command} --key wallets/{wallet}.json --state-dir state --trust-node {rpc}"
         ));

@@ -5,6 +5,8 @@ mod ambiguous_input;
 mod banks;
 mod batches;
 mod catalog;
+#[path = "../control_total/mod.rs"]
+mod control_total;
 mod exports;
 mod failover;
 mod faulty_validators;

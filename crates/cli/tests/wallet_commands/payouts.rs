@@ -128,16 +128,20 @@ fn payout_recognizes_paid_rows_in_a_resaved_file_and_refuses_edits() {
 
     let resaved = "\u{feff}Payroll\r\nTo;Currency;Memo;Amount\r\n2;eur;;1,00\r\n2;eur;=Café;1.250,50 €\r\n2;eur;;1,00\r\n2;eur;new;7\r\n";
     shell.write_file("pay.csv", Vec::from_iter(resaved.encode_utf16().flat_map(u16::to_le_bytes)));
-    let summary = shell.run_json(pay);
+    let summary = shell.run_json(&format!("{pay} --expect-total 1259.50"));
     assert_eq!((&summary["paid"], &summary["already_paid"]), (&json!(1), &json!(3)));
 
     shell.write_file("pay.csv", resaved.replace(";7", ";8"));
-    shell.assert_failure(pay, "an earlier run sent 7.00 EUR to wallet 2");
+    shell
+        .assert_failure(&format!("{pay} --expect-total 1260.50"), "an earlier run sent 7.00 EUR to wallet 2");
     shell.write_file("pay.csv", resaved);
-    shell.assert_failure("payout pay.csv --key carol", "no journal of this file for wallet 3");
-    shell.assert_failure("payout pay.result.csv --key alice", "result file");
+    shell.assert_failure(
+        "payout pay.csv --key carol --expect-total 1259.50",
+        "no journal of this file for wallet 3",
+    );
+    shell.assert_failure("payout pay.result.csv --key alice --expect-total 1259.50", "result file");
     std::fs::remove_dir_all(shell.directory.path().join("state")).unwrap();
-    shell.assert_failure(pay, "rows may be paid already");
+    shell.assert_failure(&format!("{pay} --expect-total 1259.50"), "rows may be paid already");
     assert_eq!(shell.read_balance("bob", "EUR"), "1001259.50");
 }
 

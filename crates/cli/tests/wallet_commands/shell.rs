@@ -55,6 +55,7 @@ impl Shell {
             .env("MESA_RPC", self.cluster.list_client_addresses().join(","))
             .env("MESA_STATE_DIR", "state");
         command.current_dir(&self.directory).args(arguments.split_whitespace());
+        command.args(crate::control_total::list_total_options(self.directory.path(), arguments));
         command
     }
 

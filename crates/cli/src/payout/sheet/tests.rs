@@ -42,7 +42,6 @@ fn parse_with_ignored(
             ignored_columns: ignored,
             ignored_lines: ignored,
             may_have_comments: true,
-            not_total_lines: &[],
         },
     );
     let flatten = |Row { line, payment, .. }| (line, payment.wallet.0, payment.amount, payment.reference);
@@ -72,11 +71,11 @@ fn row_of_ditto_marks_is_refused() {
 
 #[test]
 fn every_invalid_row_is_reported_by_line() {
-    let error = parse_text("wallet,asset,amount,reference\n2,USD,12,50,\n\n3,USD,\"1,500\",x\nTotal,USD,5,\n3,USD,1,\"x\n2,USD,1,y\n").unwrap_err();
+    let error = parse_text("wallet,asset,amount,reference\n2,USD,12,50,\n\n3,USD,\"1,500\",x\nBob,USD,5,\n3,USD,1,\"x\n2,USD,1,y\n").unwrap_err();
     for expected in [
         "line 2: the row has 5 cells",
         "line 4: amount 1,500 is ambiguous",
-        "line 5: wallet is \"Total\"",
+        "line 5: wallet is \"Bob\"",
         "line 6: a quoted cell",
     ] {
         assert!(error.contains(expected), "{error}");
@@ -95,10 +94,10 @@ fn rows_that_would_be_dropped_merged_shifted_or_redenominated_are_refused() {
         ("wallet,amount,asset,reference\n2,12,0,USD", "cells 12,0 may be one amount"),
         ("name,wallet,amount,reference\n2,10,123", "has 3 cells, expected 4"),
         ("wallet,amount,Currency Code\n2,5,EUR", "asset is EUR, expected USD"),
-        ("wallet,amount,Währung\n2,5,CHF", "column \"Währung\" is unknown"),
+        ("wallet,amount,Währung\n2,5,CHF", "\"CHF\" may restrict the payment"),
         ("wallet,amount,ref\n2,5,gold", "a cell says gold"),
         ("wallet,Amount (€)\n2,5", "the amount's column is"),
-        ("Amounts in EUR\nwallet,amount\n2,5", "has the unknown word \"EUR\""),
+        ("Amounts in EUR\nwallet,amount\n2,5", "\"EUR\" in \"Amounts in EUR\" may restrict"),
     ] {
         let error = parse_with_asset(text, Some(0)).unwrap_err();
         assert!(error.contains(expected), "{text:?}: {error}");
@@ -116,34 +115,70 @@ fn numeric_references_and_notes_of_several_lines_are_accepted() {
 }
 
 #[test]
-fn total_rows_are_refused_and_similar_payments_are_not() {
-    let address = mesa_api::WalletAddress::new(&mesa_types::ChainId::ZERO, WalletId(2)).to_string();
-    for (rows, total_line) in [
-        ("A,7,10\nB,9,20\nTotal,2,30", Some(4)),
-        ("A,2,10\nB,9,20\nGrand total:,2,30", Some(4)),
-        ("A,2,10\nB,9,20\n,2,30", Some(4)),
-        ("A,7,10\nB,9,20\nRazem,2,30", Some(4)),
-        ("A,7,10\nB,9,20\nRazem,16,30", Some(4)),
-        ("A,ADDRESS,10\nB,ADDRESS,20\nRazem,5,30", Some(4)),
-        ("A,7,10\nB,9,20\nTotal,ADDRESS,30", Some(4)),
-        ("A,7,10\nTotal,1,10", Some(3)),
-        ("Total,2,30\nA,7,10\nB,9,20", Some(2)),
-        ("A,7,1\nB,8,10\nC,9,20\nSubtotal,2,30\nD,6,5", Some(5)),
-        ("A,7,10\nB,9,20\nC,8,30", Some(4)),
-        ("A,2,10\nA,2,20\nA,2,30", None),
-        ("A,7,10\nB,9,10", None),
-        ("A,7,10\nB,9,20\nC,ADDRESS,30\nD,8,7", None),
-        ("A,7,10\nTotal SA,9,20", None),
-        ("Invoice total,7,10\nInvoice total,1,10", None),
+fn total_line_without_a_wallet_is_skipped_only_if_it_adds_up() {
+    let sum_amounts = |rows: &str| {
+        let rows = parse_text(&format!("name,wallet,amount,asset\n{rows}"))?;
+        Ok::<u64, String>(rows.iter().map(|row| row.2 / 100).sum())
+    };
+    for (rows, expected) in [
+        ("A,7,10,USD\nB,9,20,USD\nTotal,,30,", 30),
+        ("A,7,10,USD\nB,9,20,USD\n,,30,USD", 30),
+        (",Grand total:,30,\nA,7,10,USD\nB,9,20,USD", 30),
+        ("A,7,10,USD\nSubtotal,,10,\nB,9,20,USD\nC,8,5,USD\nSubtotal,,25,\nTotal,,35,", 35),
+        ("A,7,10,USD\nB,9,20,EUR\nTotal USD,,10,USD\nTotal EUR,,20,EUR", 30),
     ] {
-        let result =
-            parse_with_asset(&format!("name,wallet,amount\n{}", rows.replace("ADDRESS", &address)), Some(0));
-        match total_line {
-            Some(line) => {
-                assert!(result.expect_err(rows).contains(&format!("line {line}: the row may be a total")))
-            }
-            None => assert_eq!(result.err(), None, "{rows}"),
+        assert_eq!(sum_amounts(rows), Ok(expected), "{rows}");
+    }
+    for (rows, expected) in [
+        (
+            "A,7,10,USD\nB,9,25,USD\nTotal,,30,",
+            "line 4: the line has no wallet, and its 30.00 USD is not the sum",
+        ),
+        ("A,7,10,USD\nB,9,20,EUR\nTotal,,30,", "line 4: the line has no wallet"),
+        ("A,7,10,USD\nB,,10,USD", "line 3: wallet is \"\""),
+        ("Total,,30,USD", "no rows"),
+    ] {
+        let error = sum_amounts(rows).expect_err(rows);
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[test]
+fn further_columns_are_skipped_unless_they_restrict_a_payment() {
+    let parse_cell =
+        |title: &str, cell: &str| parse_with_asset(&format!("wallet;amount;{title}\n2;5.00;{cell}"), Some(0));
+    for title in ["Remarks", "Notes", "Description", "Cost center", "IBAN", "Account holder", "Bemerkung"] {
+        for cell in
+            ["", "paid leave", "20301122", "DE89 3704 0044 0532 0130 00", "01/02/2019", "04/03/2027", "USD"]
+        {
+            assert_eq!(parse_cell(title, cell), Ok(vec![(2, 2, 500, String::new())]), "{title}, {cell}");
         }
+        for cell in ["DO NOT PAY yet", "Cancelled", "CHF", "₦", "cents", "01.04.2027"] {
+            let error = parse_cell(title, cell).expect_err(cell);
+            assert!(error.contains("line 2") && error.contains("--ignore-column"), "{error}");
+        }
+    }
+    assert_eq!(parse_cell("Payment Reference", "INV-1"), Ok(vec![(2, 2, 500, "INV-1".into())]));
+}
+
+#[test]
+fn other_dates_of_the_file_settle_the_order_of_day_and_month() {
+    let parse_dates = |dates: &str| {
+        let rows: String = dates.split(' ').map(|date| format!("2,5.00,{date}\n")).collect();
+        parse_with_asset(&format!("wallet,amount,date\n{rows}"), Some(0))
+    };
+    for dates in ["05/01/2027 28/12/2026", "12/28/2026 1/5/2027", "28-12-2026 05-01-2027", "1/5/27 12/28/26"]
+    {
+        assert_eq!(parse_dates(dates).map(|rows| rows.len()), Ok(2), "{dates}");
+    }
+    for (dates, expected) in [
+        ("05/01/2027 12/28/2026", "or earlier"),
+        ("05/01/2027 02/02/2027", "ambiguous"),
+        ("05/01/2027 28/12/2026 12/28/2026", "ambiguous"),
+        ("05/01/2027 28.12.2026 2026-12-28", "ambiguous"),
+    ] {
+        let error = parse_dates(dates).expect_err(dates);
+        assert!(error.contains("line 2") && error.contains(expected), "{error}");
     }
 }
 
@@ -258,11 +293,12 @@ fn dollar_sign_names_only_a_dollar() {
 }
 
 #[test]
-fn title_comment_or_footer_is_understood_or_named() {
+fn title_comment_or_footer_is_skipped_unless_it_restricts_the_payments() {
     let accepted = "All amounts in USD;Payroll - March 2027;# Exported: 2027-03-01 09:30;Currency: $;------;\
-                    Payroll 15 March 2027;Payroll December 31 2026;2026 December payroll;Bonus Q4 2026;Q1;\u{1a}";
+                    Payroll 15 March 2027;Payroll December 31 2026;2026 December payroll;Bonus Q4 2026;Q1;\u{1a};\
+                    Example Ltd payroll;# Source: Acme ERP;PAYROLL FOR ALL STAFF;Payroll December;Gold Street branch";
     let refused = "All amounts in cents;Amounts in ALL;Amounts in 1000;In ¢;Beträge in Tausend;DRAFT;# do not pay;\
-                   Payments for 2027-04-01;Payroll 2028;April 2027;Payments from Acme;Total: 7.00;Direct debits;\
+                   Payments for 2027-04-01;Payroll 2028;April 2027;Direct debits;\
                    Payroll for April;2027 April payroll;April of 2027;Bonus Q2 2027;Payroll 16 March 2027";
     for template in
         ["TEXT\nwallet,amount\n2,5\n3,6", "wallet,amount\n2,5\nTEXT\n3,6", "wallet,amount\n2,5\n3,6\nTEXT,"]
@@ -283,13 +319,13 @@ fn title_comment_or_footer_is_understood_or_named() {
     assert!(
         parse_text("Amounts in USD\nwallet,amount,asset\n2,5,USD\n3,6,EUR")
             .unwrap_err()
-            .contains("word \"USD\"")
+            .contains("\"USD\" in")
     );
 }
 
 #[test]
 fn incomplete_payment_is_never_an_ignorable_line() {
-    for row in ["2027,", ",2027", "Total,5"] {
+    for row in ["2027,", ",2027", "Total,6"] {
         let text = format!("wallet,amount\n2,5\n{row}");
         let error = parse_with_ignored(&text, Some(0), &[row.replace(',', " ")]).expect_err(row);
         assert!(error.contains("line 3") && !error.contains("--ignore-line"), "{error}");
@@ -297,9 +333,9 @@ fn incomplete_payment_is_never_an_ignorable_line() {
 }
 
 #[test]
-fn unknown_title_is_reported_although_no_row_is_valid() {
-    let error = parse_text("Acme\nAmounts in USD\nwallet,amount,asset,status\n2,5,USD,pending").unwrap_err();
-    assert!(error.ends_with("add:\n  --ignore-line='Acme'"), "{error}");
+fn restricting_title_is_reported_although_no_row_is_valid() {
+    let error = parse_text("Draft\nAmounts in USD\nwallet,amount,asset,status\n2,5,USD,pending").unwrap_err();
+    assert!(error.ends_with("add:\n  --ignore-line='Draft'"), "{error}");
 }
 
 #[test]

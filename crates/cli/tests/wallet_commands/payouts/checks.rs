@@ -71,17 +71,22 @@ fn forged_history_neither_pays_nor_skips_a_row() {
 }
 
 #[test]
-fn options_in_the_error_pay_a_file_with_unknown_parts() {
+fn options_in_the_error_pay_a_file_with_restrictions() {
     let shell = Shell::start(1);
-    let header = "from,to,amount,asset,status,date,\"Payee's\n$(note)\"";
-    shell.write_file("pay.csv", format!("Acme's `list`,,\n{header}\n1,2,5,EUR,approved,2020-01-31,x\n"));
-    let stderr =
-        String::from_utf8(shell.build_command("payout pay.csv --key alice").output().unwrap().stderr)
-            .unwrap();
+    let header = "from,to,amount,asset,status,date,\"Payee's\n$(note) hold\"";
+    shell
+        .write_file("pay.csv", format!("Acme's draft `list`,,\n{header}\n1,2,5,EUR,approved,2020-01-31,x\n"));
+    let stderr = String::from_utf8(
+        shell.build_command("payout pay.csv --key alice --expect-total 5").output().unwrap().stderr,
+    )
+    .unwrap();
     assert_eq!(shell.read_balance("bob", "EUR"), "1000000.00");
     let (command, mut script) = (shell.build_command(""), std::process::Command::new("sh"));
     let options = stderr.lines().last().unwrap();
-    script.arg("-c").arg(format!("\"$0\" payout pay.csv --key alice {options}")).arg(command.get_program());
+    script
+        .arg("-c")
+        .arg(format!("\"$0\" payout pay.csv --key alice --expect-total 5 {options}"))
+        .arg(command.get_program());
     script.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
     assert!(script.current_dir(&shell.directory).output().unwrap().status.success(), "{stderr}");
     assert_eq!(shell.read_balance("bob", "EUR"), "1000005.00");
@@ -107,6 +112,28 @@ fn control_totals_cover_the_whole_file() {
         shell.run_json(&format!("{command} --expect-total 1200.50:EUR --expect-total 7:USD"))["paid"],
         1
     );
+}
+
+#[test]
+fn row_that_is_no_payment_is_never_paid() {
+    let shell = Shell::start(1);
+    for (rows, total, line) in [
+        ("A,2,10.00\nB,3,25.00\nRazem,0,30.00", 35, 4),
+        ("A,2,1000.00\nB,3,2500.00\nSales,0,3500.00\nC,2,700.00", 4200, 4),
+        ("A,2,12.00\nB DO NOT PAY,0,40.00\nC,3,5.00", 17, 3),
+        ("A,7,10.00\nB,9,20.00\nTotal,2,30.00", 30, 4),
+    ] {
+        shell.write_file("pay.csv", format!("name,wallet,amount\n{rows}\n"));
+        let command = "payout pay.csv --key alice --asset EUR";
+        let output = shell.build_command("").args(command.split(' ')).output().unwrap();
+        let stderr = String::from_utf8(output.stderr).unwrap();
+        assert!(!output.status.success() && stderr.contains("add --expect-total AMOUNT:EUR"), "{stderr}");
+        shell.assert_failure(
+            &format!("{command} --expect-total {total}"),
+            &format!("line {line}: the row has exactly the difference"),
+        );
+    }
+    assert_eq!(shell.read_balance("alice", "EUR"), "1000000.00");
 }
 
 #[test]

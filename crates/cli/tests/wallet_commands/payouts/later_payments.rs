@@ -302,7 +302,7 @@ fn failure_before_the_journal_replaces_only_the_result_file_of_another_payout() 
     let other_chain = format!("--chain-id {}", "0".repeat(64));
     for (row, option, expected) in [
         ("2,#N/A,EUR,a", "", "line 2"),
-        ("2,2,EUR,a", "--expect-total 3", "--expect-total"),
+        ("2,2,EUR,a", "--expect-total 3", "expected 3.00 EUR"),
         ("2,2,EUR,a", &other_chain, "serves chain"),
     ] {
         write_list(&shell, "pay.csv", &["2,1,EUR,a"]);
