@@ -39,6 +39,10 @@ A record has 64 bytes and no chain value. Its page has the value at its first re
 
 The wire carries the 20-byte id itself, so executors hash no names. Ids are in the transaction's envelope, not in a wrapping instruction: every reader of instructions, such as the history's indexes and the access filter, then sees the payment unchanged, and one batch instruction serves both cases.
 
+A hold with an id has the `hold_id` 2^51 plus its record's index. The first draft had 2^63, which JavaScript and many JSON parsers round. No wallet nonce reaches 2^51, and trade nonces place no holds.
+
+The first draft also answered the repeat of a recorded failure with `duplicate_payment`, and put the earlier code in an event. A client that read only the receipt's code would have reported it as paid, so that case has the code `earlier_failure`.
+
 A log is opened explicitly. An implicit one would append to a shared table from any payment, without a price.
 
 ## The deposit
