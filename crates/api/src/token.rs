@@ -23,7 +23,6 @@ define_objects! {
     }
 
     /// The claims of a token.
-    #[derive(Copy)]
     pub struct TokenClaims {
         /// The key that signs the token.
         #[serde(rename = "iss")]
@@ -31,6 +30,10 @@ define_objects! {
         /// A wallet that has the key. It gives the token its own limits, and no further access.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub wallet: Option<WalletId>,
+        /// The name or IP address in the URL of the node for which the token is meant, in lower case. Without it, every
+        /// node of the chain accepts the token, also from another node.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub host: Option<String>,
         /// What the node asked for.
         #[serde(flatten)]
         pub challenge: Challenge,

@@ -21,7 +21,7 @@ use tokio_tungstenite::tungstenite::Utf8Bytes;
 
 use crate::checks::require;
 use crate::connection::decode_response;
-use crate::socket::CONNECT_TIMEOUT;
+use crate::socket::{CONNECT_TIMEOUT, NodeUrl};
 use crate::{Client, ClientError, Connection, Signer};
 
 /// A socket presents the keys of the process and those of its client.
@@ -129,8 +129,10 @@ impl Client {
     }
 }
 
-/// Returns the token of `key` for `challenge`, which must be for `chain_id`. `wallet` has that key.
+/// Returns the token of `key` for `challenge`, which must be for `chain_id`. `wallet` has that key. Only the node at
+/// `address`, and others with its host name, accept it.
 pub fn sign_challenge(
+    address: &str,
     challenge: Challenge,
     chain_id: ChainId,
     key: &SigningKey,
@@ -148,7 +150,8 @@ pub fn sign_challenge(
         actual <= max_time,
         "the challenge's exp is {actual}, expected at most {max_time}; check this machine's clock"
     );
-    Ok(TokenClaims { key: key.get_public_key(), wallet, challenge }.sign_token(&key.get_seed()))
+    let host = Some(NodeUrl::parse(address)?.host);
+    Ok(TokenClaims { key: key.get_public_key(), wallet, host, challenge }.sign_token(&key.get_seed()))
 }
 
 /// Returns a token of the first key of the process, if it has one and the node at `address` knows tokens.
@@ -158,7 +161,7 @@ pub(crate) async fn fetch_process_token(address: &str) -> Result<Option<String>,
         Err(error) if error.is_unsupported() => Ok(None),
         response => {
             let challenge = response?.value;
-            sign_challenge(challenge, select_process_chain(challenge), &key, wallet).map(Some)
+            sign_challenge(address, challenge, select_process_chain(challenge), &key, wallet).map(Some)
         }
     }
 }
@@ -174,10 +177,8 @@ pub(crate) trait Transport: Send {
 }
 
 /// The chain for which a socket signs tokens.
-#[derive(Default)]
 pub(crate) enum TokenScope {
     /// See [`add_process_chain`].
-    #[default]
     Process,
     /// None, because the socket's client has not checked the node's chain.
     Unchecked,
@@ -186,8 +187,9 @@ pub(crate) enum TokenScope {
 }
 
 /// What one socket has presented.
-#[derive(Default)]
 pub(crate) struct Authenticator {
+    /// The address that the socket has dialed.
+    address: String,
     scope: TokenScope,
     /// Whether the node has asked for tokens. It is set before the first presentation, which may be cancelled.
     is_private: AtomicBool,
@@ -209,8 +211,14 @@ fn build_renewal_error(refusal: ClientError) -> ClientError {
 }
 
 impl Authenticator {
-    pub fn new(scope: TokenScope) -> Self {
-        Self { scope, ..Self::default() }
+    pub fn new(address: &str, scope: TokenScope) -> Self {
+        Self {
+            address: address.into(),
+            scope,
+            is_private: false.into(),
+            round: 0.into(),
+            presented_counts: [0; 2].into(),
+        }
     }
 
     /// Whether the node needs tokens, and there are keys beyond the first `presented_count`.
@@ -301,7 +309,7 @@ impl Authenticator {
             };
             let tokens = keys
                 .iter()
-                .map(|(key, wallet)| sign_challenge(challenge, chain_id, key, *wallet))
+                .map(|(key, wallet)| sign_challenge(&self.address, challenge, chain_id, key, *wallet))
                 .collect::<Result<_, _>>()?;
             decode_response::<()>(
                 &transport.exchange_messages(Authenticate::NAME, &Authenticate { tokens }).await?,

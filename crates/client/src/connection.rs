@@ -147,8 +147,8 @@ impl Drop for CallGuard<'_> {
 }
 
 impl Connection {
-    /// Connects to `address`, which is `host:port` or an `http`, `https`, `ws` or `wss` URL. TLS trusts the
-    /// system's roots, or the PEM file that `SSL_CERT_FILE` names.
+    /// Connects to `address`, which is `host:port` or an `http`, `https`, `ws` or `wss` URL. TLS uses the
+    /// [`crate::TlsOptions`] of the process.
     pub async fn connect(address: &str) -> Result<Self, ClientError> {
         let start = Instant::now();
         let (writer, reader) = open_socket(address).await?;
@@ -166,7 +166,7 @@ impl Connection {
             *task_calls.lock() = Err(error);
         });
         Ok(Self {
-            address,
+            address: address.clone(),
             requests,
             calls,
             next_id: Arc::new((PROBE_ID + 1).into()),
@@ -174,7 +174,7 @@ impl Connection {
             liveness,
             probe_timeout,
             default_min_slot: None,
-            authenticator: Arc::default(),
+            authenticator: Authenticator::new(&address, TokenScope::Process).into(),
             signers: None,
         })
     }
@@ -185,7 +185,7 @@ impl Connection {
     }
 
     pub(crate) fn with_token_scope(self, scope: TokenScope) -> Self {
-        Self { authenticator: Authenticator::new(scope).into(), ..self }
+        Self { authenticator: Authenticator::new(&self.address, scope).into(), ..self }
     }
 
     pub(crate) fn with_default_min_slot(self, default_min_slot: Option<Slot>) -> Self {

@@ -1,19 +1,22 @@
 //! Opens a WebSocket and reads its text messages.
 
 use std::net::SocketAddr;
-use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::{FuturesUnordered, SplitSink, SplitStream};
+use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
 use tokio_tungstenite::tungstenite::client::IntoClientRequest;
+use tokio_tungstenite::tungstenite::http::Uri;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
-use tokio_tungstenite::tungstenite::{Message, Utf8Bytes};
-use tokio_tungstenite::{Connector, MaybeTlsStream, WebSocketStream};
+use tokio_tungstenite::tungstenite::{Error as SocketError, Message, Utf8Bytes};
+use tokio_tungstenite::{MaybeTlsStream, WebSocketStream};
 
 use crate::ClientError;
 use crate::access::fetch_process_token;
+use crate::tls::get_tls_config;
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long one address of a name is tried before the next one is too, as in RFC 8305.
@@ -22,7 +25,9 @@ const MAX_RESPONSE_BYTES: usize = 128 << 20;
 /// The WebSocket library zeroes this many bytes before each read.
 const READ_BUFFER_BYTES: usize = 32 << 10;
 
-type Socket = WebSocketStream<MaybeTlsStream<TcpStream>>;
+/// A TCP connection to a node, with or without TLS.
+pub type NodeStream = MaybeTlsStream<TcpStream>;
+type Socket = WebSocketStream<NodeStream>;
 pub(crate) type SocketWriter = SplitSink<Socket, Message>;
 
 pub(crate) struct SocketReader {
@@ -30,19 +35,51 @@ pub(crate) struct SocketReader {
     messages: SplitStream<Socket>,
 }
 
-/// Trusts the system's roots, or those in `SSL_CERT_FILE` and `SSL_CERT_DIR` if either is set.
-static TLS_CONFIG: LazyLock<Result<Arc<rustls::ClientConfig>, String>> = LazyLock::new(|| {
-    let (loaded, mut roots) = (rustls_native_certs::load_native_certs(), rustls::RootCertStore::empty());
-    roots.add_parsable_certificates(loaded.certs);
-    if roots.is_empty() {
-        let cause: String = loaded.errors.iter().map(|error| format!(" ({error})")).collect();
-        return Err(format!("no root certificate is installed{cause}; set SSL_CERT_FILE to a PEM file"));
+/// A node's address, which is `host:port` or an `http`, `https`, `ws` or `wss` URL.
+pub(crate) struct NodeUrl {
+    /// The URL with the scheme `ws` or `wss`.
+    uri: Uri,
+    has_tls: bool,
+    /// In lower case, and without brackets.
+    pub host: String,
+    pub port: u16,
+}
+
+impl NodeUrl {
+    pub fn parse(address: &str) -> Result<Self, ClientError> {
+        let (scheme, location) = address.split_once("://").unwrap_or(("ws", address));
+        let (scheme, default_port) = match scheme {
+            "http" | "ws" => ("ws", 80),
+            "https" | "wss" => ("wss", 443),
+            _ => {
+                let cause = "the scheme is unknown, expected http, https, ws or wss";
+                return Err(ClientError::from_transport(address, cause));
+            }
+        };
+        let uri = Uri::try_from(format!("{scheme}://{location}"))
+            .map_err(|error| ClientError::from_transport(address, error))?;
+        let host = uri.host().unwrap_or_default().trim_matches(['[', ']']).to_ascii_lowercase();
+        Ok(Self { has_tls: scheme == "wss", host, port: uri.port_u16().unwrap_or(default_port), uri })
     }
-    let builder =
-        rustls::ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
-    let builder = builder.with_safe_default_protocol_versions().map_err(|error| error.to_string())?;
-    Ok(builder.with_root_certificates(roots).with_no_client_auth().into())
-});
+
+    async fn connect_stream(&self) -> std::io::Result<NodeStream> {
+        let config = self.has_tls.then(|| get_tls_config(self)).transpose().map_err(std::io::Error::other)?;
+        let addresses = Vec::from_iter(tokio::net::lookup_host((&*self.host, self.port)).await?);
+        let stream = connect_first(addresses).await?;
+        stream.set_nodelay(true)?;
+        let Some(config) = config else { return Ok(MaybeTlsStream::Plain(stream)) };
+        let name = ServerName::try_from(self.host.clone()).map_err(std::io::Error::other)?;
+        TlsConnector::from(config).connect(name, stream).await.map(MaybeTlsStream::Rustls)
+    }
+}
+
+/// Connects to `address`, with TLS if its scheme is `https` or `wss`. It has no timeout.
+pub async fn connect_stream(address: &str) -> Result<NodeStream, ClientError> {
+    NodeUrl::parse(address)?
+        .connect_stream()
+        .await
+        .map_err(|error| ClientError::from_transport(address, error))
+}
 
 /// Connects to the first of `addresses` that accepts. One that drops packets delays the next only briefly.
 async fn connect_first(addresses: impl IntoIterator<Item = SocketAddr>) -> std::io::Result<TcpStream> {
@@ -83,41 +120,34 @@ pub async fn connect_websocket(address: &str) -> Result<Socket, ClientError> {
 }
 
 async fn open_websocket(address: &str, token: Option<String>) -> Result<Socket, ClientError> {
-    let (scheme, location) = address.split_once("://").unwrap_or(("ws", address));
-    let (scheme, connector) = match scheme {
-        "http" | "ws" => ("ws", Connector::Plain),
-        "https" | "wss" => {
-            let config = TLS_CONFIG.clone().map_err(|cause| ClientError::from_transport(address, cause))?;
-            ("wss", Connector::Rustls(config))
-        }
-        _ => {
-            let cause = "the scheme is unknown, expected http, https, ws or wss";
-            return Err(ClientError::from_transport(address, cause));
-        }
-    };
+    let url = NodeUrl::parse(address)?;
     let config = WebSocketConfig::default()
         .read_buffer_size(READ_BUFFER_BYTES)
         .max_message_size(Some(MAX_RESPONSE_BYTES))
         .max_frame_size(Some(MAX_RESPONSE_BYTES));
     let handshake = async {
-        let mut request = format!("{scheme}://{location}").into_client_request()?;
+        let mut request = (&url.uri).into_client_request()?;
         if let Some(token) = token {
             request.headers_mut().insert("authorization", format!("Bearer {token}").parse()?);
         }
-        let host = request.uri().host().unwrap_or_default().trim_matches(['[', ']']);
-        let port = request.uri().port_u16().unwrap_or(if scheme == "wss" { 443 } else { 80 });
-        let addresses = Vec::from_iter(tokio::net::lookup_host((host, port)).await?);
-        let stream = connect_first(addresses).await?;
-        stream.set_nodelay(true)?;
-        tokio_tungstenite::client_async_tls_with_config(request, stream, Some(config), Some(connector)).await
+        tokio_tungstenite::client_async_with_config(request, url.connect_stream().await?, Some(config)).await
     };
     let (socket, _) = tokio::time::timeout(CONNECT_TIMEOUT, handshake)
         .await
         .map_err(|_| {
             ClientError::from_transport(address, format!("no handshake within {CONNECT_TIMEOUT:?}"))
         })?
-        .map_err(|error| ClientError::from_transport(address, error))?;
+        .map_err(|error| ClientError::from_transport(address, format_handshake_error(&error)))?;
     Ok(socket)
+}
+
+/// A node's refusal has its reason in the body.
+fn format_handshake_error(error: &SocketError) -> String {
+    let body = if let SocketError::Http(response) = error { response.body().as_deref() } else { None };
+    match body.map(String::from_utf8_lossy).filter(|text| !text.is_empty()) {
+        Some(text) => format!("{error}: {:.300}", text.replace(char::is_control, " ")),
+        None => error.to_string(),
+    }
 }
 
 pub(crate) async fn open_socket(address: &str) -> Result<(SocketWriter, SocketReader), ClientError> {

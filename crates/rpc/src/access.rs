@@ -128,7 +128,7 @@ impl Backend {
         let tokens =
             tokens.iter().map(|token| TokenClaims::verify_token(token.as_ref(), self.chain_id, times));
         let (tokens, mut keys) = (tokens.collect::<RpcResult<Vec<_>>>()?, HashMap::new());
-        for TokenClaims { key, wallet, challenge } in tokens {
+        for TokenClaims { key, wallet, challenge, .. } in tokens {
             let view = self.store.read_state(ReadLevel::Confirmed);
             let is_participant = self.has_participant(&view, |other| *other == key);
             let wallet = wallet.and_then(|id| view.get_wallet(id));

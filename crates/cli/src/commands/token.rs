@@ -1,4 +1,4 @@
-//! `mesa token`: prints an access token for a program that has no client library.
+//! `mesa token`: prints an access token for a program that has no client library. It is for the host of the first `--rpc`.
 
 use std::path::PathBuf;
 
@@ -22,7 +22,8 @@ async fn print_token(arguments: Arguments, output: OutputFormat) -> anyhow::Resu
     let KeyFile { key, wallet } = read_access_key(&arguments.key)?;
     let client = arguments.network.connect_for_history().await?;
     let challenge = client.call(&GetChallenge {}).await?.value;
-    let token = mesa_client::sign_challenge(challenge, client.get_genesis().chain_id, &key, wallet)?;
+    let (address, chain_id) = (client.list_addresses()[0], client.get_genesis().chain_id);
+    let token = mesa_client::sign_challenge(address, challenge, chain_id, &key, wallet)?;
     output.print_result(&serde_json::json!({ "token": token, "expiry_time": challenge.expiry_time }), || {
         token.clone()
     })

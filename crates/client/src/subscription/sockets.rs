@@ -122,7 +122,7 @@ impl SharedSocket {
             routes,
             next_number: 0.into(),
             capacity,
-            authenticator: Authenticator::new(TokenScope::Client(chain.chain_id, keyring)),
+            authenticator: Authenticator::new(address, TokenScope::Client(chain.chain_id, keyring)),
             task: task.abort_handle(),
         });
         let mut channel = socket.open_channel().expect("a new socket has capacity");

@@ -44,7 +44,14 @@ fn build_challenge(fixture: &Fixture) -> Challenge {
 
 pub fn sign_token(fixture: &Fixture, wallet: u32) -> String {
     let challenge = build_challenge(fixture);
-    sign_challenge(challenge, challenge.chain_id, &derive_key(wallet), Some(WalletId(wallet))).unwrap()
+    sign_challenge(
+        &fixture.server.address,
+        challenge,
+        challenge.chain_id,
+        &derive_key(wallet),
+        Some(WalletId(wallet)),
+    )
+    .unwrap()
 }
 
 pub async fn call_method(socket: &mut Socket, method: &str, params: Value) -> Value {
@@ -355,8 +362,8 @@ async fn removed_guardian_loses_its_reads_and_its_subscriptions() {
 async fn invalid_tokens_are_refused() {
     let fixture = start_fixture(build_private_config()).await;
     let (challenge, key, now) = (build_challenge(&fixture), derive_key(OWNER), read_token_clock());
-    let claims = TokenClaims { key: key.get_public_key(), wallet: None, challenge };
-    let sign_claims = |challenge| TokenClaims { challenge, ..claims }.sign_token(&key.get_seed());
+    let claims = TokenClaims { key: key.get_public_key(), wallet: None, host: None, challenge };
+    let sign_claims = |challenge| TokenClaims { challenge, ..claims.clone() }.sign_token(&key.get_seed());
     let mut tokens = vec![
         "text".into(),
         sign_claims(Challenge { chain_id: ChainId([1; 32]), ..challenge }),
@@ -369,8 +376,9 @@ async fn invalid_tokens_are_refused() {
     ];
     // The zero key is every wallet's absent trade key. The signature (identity, 0) is valid for a quarter of its messages.
     tokens.extend((0..40).map(|wallet| {
-        let token = TokenClaims { key: PublicKey::ZERO, wallet: Some(WalletId(wallet)), challenge }
-            .sign_token(&[0; 32]);
+        let token =
+            TokenClaims { key: PublicKey::ZERO, wallet: Some(WalletId(wallet)), host: None, challenge }
+                .sign_token(&[0; 32]);
         format!("{}.AQ{}", token.rsplit_once('.').unwrap().0, "A".repeat(84))
     }));
     let mut socket = open_socket(&fixture).await;

@@ -19,7 +19,7 @@ use crate::support::*;
 
 fn sign_expiring_token(fixture: &Fixture, key: &SigningKey, expiry_time: u64) -> String {
     let challenge = Challenge { chain_id: fixture.chain.chain_id, expiry_time };
-    TokenClaims { key: key.get_public_key(), wallet: None, challenge }.sign_token(&key.get_seed())
+    TokenClaims { key: key.get_public_key(), wallet: None, host: None, challenge }.sign_token(&key.get_seed())
 }
 
 async fn connect_trusting_client(address: &str) -> Client {
