@@ -13,6 +13,8 @@ use crate::fault::Fault;
 use crate::genesis::GenesisValidators;
 use crate::invariants::{Summaries, Violation};
 use crate::receipts::Receipts;
+use crate::records::Global;
+use crate::segments::{StateUpdate, SubtreeRoots};
 use crate::signatures::Verifier;
 use crate::snapshot::{self, SnapshotError};
 use crate::state::{Settings, State, StateChanges, TableChanges};
@@ -59,10 +61,18 @@ pub struct BlockResult {
     receipt_offsets: Vec<usize>,
     /// Shared with the undo log.
     changes: StateChanges,
+    global: Global,
+    subtrees: Arc<SubtreeRoots>,
 }
 
 impl BlockResult {
-    pub(crate) fn new(head: Head, receipts: Receipts, changes: StateChanges) -> Self {
+    pub(crate) fn new(
+        head: Head,
+        receipts: Receipts,
+        changes: StateChanges,
+        global: Global,
+        subtrees: SubtreeRoots,
+    ) -> Self {
         Self {
             block_id: head.block_id,
             result_hash: head.compute_result_hash(),
@@ -72,7 +82,14 @@ impl BlockResult {
             receipt_bytes: receipts.bytes,
             receipt_offsets: receipts.offsets,
             changes,
+            global,
+            subtrees: subtrees.into(),
         }
+    }
+
+    /// Returns the changes and the subtree roots, without copying them.
+    pub fn get_state_update(&self) -> StateUpdate {
+        StateUpdate::new(&self.changes, self.global, self.subtrees.clone())
     }
 
     /// Yields each table that the block wrote, without allocating: wallets, accounts, assets, holds, markets,

@@ -9,7 +9,7 @@ use crate::merkle::{
     DEPTH, Tree, build_column, get_group_length, hash_groups, hash_records, replace_with_parents,
 };
 use crate::records::{Global, Market, Record};
-use crate::state::{Book, MinorChanges, State, StateChanges};
+use crate::state::{Book, MinorChanges, State, StateChanges, Table};
 use crate::table::Storage;
 use crate::validators::Governance;
 use crate::{Hash, ZERO, hash_parts};
@@ -134,6 +134,15 @@ impl TableTree {
         self.tree.update_leaves(&self.leaves, changed_indexes)
     }
 
+    pub fn get_length(&self) -> usize {
+        self.length
+    }
+
+    /// Returns the nodes that are `depth` levels below the root, as far as they are above a record.
+    pub fn get_nodes(&self, depth: usize) -> &[Hash] {
+        self.tree.get_nodes(depth)
+    }
+
     pub fn get_commit(&self) -> Commit {
         encode_commit(self.length, self.tree.get_root())
     }
@@ -228,6 +237,21 @@ impl Commitment {
         self.wallets.lock().update_compact_records(state.wallets.get_storage(), &changes.wallets.indexes);
         self.accounts.lock().update_compact_records(state.accounts.get_storage(), &changes.accounts.indexes);
         self.minor.lock().update_tables(state, &changes.minor);
+    }
+
+    /// Calls `visit` with the tree of every table outside the books but the market table, and with those of `markets`.
+    pub fn visit_trees(&self, markets: impl Iterator<Item = u32>, mut visit: impl FnMut(Table, &TableTree)) {
+        visit(Table::Wallets, &self.wallets.lock());
+        visit(Table::Accounts, &self.accounts.lock());
+        let minor = self.minor.lock();
+        visit(Table::Assets, &minor.assets);
+        visit(Table::Holds, &minor.holds);
+        visit(Table::Policies, &minor.policies);
+        visit(Table::TradeSequences, &minor.trade_sequences);
+        for market in markets {
+            visit(Table::Seats(market), &minor.books[market as usize].seats);
+            visit(Table::Orders(market), &minor.books[market as usize].orders);
+        }
     }
 
     pub fn compute_state_hash(&self, global: &Global) -> Hash {

@@ -13,6 +13,7 @@ use crate::fault::Fault;
 use crate::invariants::{Execution, StateExcerpt, Summaries, Verdict, Violation, merge_verdicts};
 use crate::receipts::Receipts;
 use crate::records::Global;
+use crate::segments::SubtreeRoots;
 use crate::state::{State, StateChanges};
 
 /// Smaller blocks, of up to about 300 transactions, stay on the calling thread, because waking `HASH_POOL` would take
@@ -166,7 +167,9 @@ impl Drop for Completion {
         };
         if let Some(handle_result) = handle_result {
             let verdict = merge_verdicts([market_verdict, payment_verdict]).map_err(|violation| *violation);
-            handle_result(verdict.map(|()| BlockResult::new(head, std::mem::take(receipts), changes)));
+            let subtrees = SubtreeRoots::from_commitment(commitment, &changes);
+            let receipts = std::mem::take(receipts);
+            handle_result(verdict.map(|()| BlockResult::new(head, receipts, changes, *global, subtrees)));
         }
         self.applied.head.get_or_init(|| head);
     }

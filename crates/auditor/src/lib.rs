@@ -37,6 +37,7 @@ mod radix_sort;
 mod receipts;
 pub mod records;
 mod rules;
+pub mod segments;
 mod signatures;
 mod snapshot;
 mod state;

@@ -240,6 +240,11 @@ impl Tree {
         }
     }
 
+    /// Returns the nodes that are `depth` levels below the root and have a stored descendant.
+    pub fn get_nodes(&self, depth: usize) -> &[Hash] {
+        &self.levels[self.levels.len() - 1 - depth]
+    }
+
     pub fn get_root(&self) -> Hash {
         self.levels[self.levels.len() - 1].first().copied().unwrap_or(ZERO)
     }

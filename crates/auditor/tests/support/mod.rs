@@ -122,6 +122,35 @@ pub fn build_snapshot(keys: &[[u8; 32]], asset_count: u32, block_cost_limit: u64
 }
 
 /// Returns the header and the payload of a child of `parent` with rules version 1.
+/// Checks that the roots of the subtrees of `snapshot` yield the state hash of `result`, and are those that it lists.
+fn check_subtree_roots(snapshot: &[u8], result: &BlockResult) {
+    use mesa_auditor::segments::*;
+    let read_number = |offset: usize| u32::from_le_bytes(snapshot[offset..][..4].try_into().unwrap());
+    let (mut tables, mut offset, mut market_count) = (std::collections::BTreeMap::new(), 212, 0);
+    while let Some(layout) = TableLayout::iter_tables(read_number(8), market_count).nth(tables.len()) {
+        let length = read_number(offset);
+        let records = &snapshot[offset + 4..][..length as usize * layout.record_size];
+        let compute_root = |records| compute_subtree_root(layout.record_size, records, SUBTREE_LEVEL_COUNT);
+        let subtrees = records.chunks(layout.record_size << (2 * SUBTREE_LEVEL_COUNT));
+        let content =
+            if layout.has_subtrees() { subtrees.flat_map(compute_root).collect() } else { records.to_vec() };
+        tables.insert(layout.number, (length, content));
+        offset += 4 + records.len();
+        market_count += if layout.number == MARKET_TABLE { length } else { 0 };
+    }
+    assert_eq!(offset, snapshot.len());
+    let get_table = |number| tables.get(&number).map_or((0, &[][..]), |(length, content)| (*length, content));
+    assert_eq!(compute_state_hash(&snapshot[188..212], get_table), Some(result.state_hash));
+    let SubtreeRoots { tables: listed, roots } = &*result.get_state_update().subtrees;
+    assert!(listed.iter().all(|(number, length)| get_table(*number).0 == *length));
+    assert!(listed.iter().flat_map(|(number, _)| get_table(*number).1).eq(roots.as_flattened()));
+    let global_numbers = TableLayout::iter_tables(u32::MAX, 0).map(|layout| layout.number);
+    for number in result.iter_changes().map(|changes| changes.table.get_number()).chain(global_numbers) {
+        let has_subtrees = TableLayout::find(number).unwrap().has_subtrees();
+        assert_eq!(listed.iter().any(|entry| entry.0 == number), has_subtrees, "table {number}");
+    }
+}
+
 pub fn build_block(parent: &Head, slot: u64, entries: &[Vec<u8>]) -> (Vec<u8>, Vec<u8>) {
     build_versioned_block(1, parent, slot, entries)
 }
@@ -296,6 +325,7 @@ impl Chain {
         let mut snapshot = self.write_snapshot();
         seal_snapshot(&mut snapshot);
         assert_eq!(verify_snapshot(&snapshot[..]).unwrap(), self.auditor.get_head());
+        check_subtree_roots(&snapshot, &result);
         assert_eq!(result.receipts_hash, compute_root(result.iter_receipts().map(hash_bytes).collect()));
         assert!(result.iter_receipts().eq((0..).map_while(|index| result.find_receipt(index))));
         let hashes =
