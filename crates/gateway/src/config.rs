@@ -33,13 +33,17 @@ pub struct GatewayConfig {
     pub role: Role,
     /// The network's `genesis.json`.
     pub genesis_file: PathBuf,
-    /// The network's `genesis.snapshot`.
+    /// The network's `genesis.snapshot`. A node that has a later state needs no such file.
+    #[serde(default = "mesa_node::get_default_genesis_snapshot_file")]
     pub genesis_snapshot_file: PathBuf,
     /// The `genesis.json` of the chain that replaced this one. The archive then ends at the block that it names, and
     /// ignores `validator_addresses` and `trusted_set`.
     pub successor_genesis_file: Option<PathBuf>,
     /// Holds the block log, snapshots, history and incident bundles.
     pub data_directory: PathBuf,
+    /// An existing directory on a second volume, for the block log and the history.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub block_directory: Option<PathBuf>,
     /// Where clients connect.
     pub rpc_listen: SocketAddr,
     /// Where metrics and health checks are served, if anywhere.
@@ -73,6 +77,9 @@ impl GatewayConfig {
         {
             *field = directory.join(&field);
         }
+        // A successor's configuration copies it to another directory.
+        config.block_directory =
+            config.block_directory.map(|path| std::path::absolute(directory.join(path))).transpose()?;
         config.tuning.history_store.iter_mut().for_each(|options| options.resolve_location(directory));
         Ok(config)
     }

@@ -65,7 +65,11 @@ fn run_until_failure(config: &GatewayConfig) -> anyhow::Result<()> {
     let mut directory = None;
     // A full disk may have no space for a new directory.
     wait_for_disk_space(config.monitoring_listen, || {
-        let result = directory.insert(DataDirectory::open(&config.data_directory, chain_id));
+        let result = directory.insert(DataDirectory::open_with_blocks(
+            &config.data_directory,
+            config.block_directory.as_deref(),
+            chain_id,
+        ));
         Ok(result.as_ref().err().filter(|error| error.is_out_of_space()).cloned())
     })?;
     let directory = directory.expect("the wait has tried at least once")?;

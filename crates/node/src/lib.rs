@@ -23,5 +23,5 @@ mod verification;
 
 pub use mesa_rpc::Access;
 pub use restart::RestartRequired;
-pub use settings::{NodeSettings, read_genesis, read_json};
+pub use settings::{NodeSettings, get_default_genesis_snapshot_file, read_genesis, read_json};
 pub use tuning::Tuning;

@@ -31,6 +31,11 @@ impl NodeSettings<'_> {
     }
 }
 
+/// Returns the default of `genesis_snapshot_file`.
+pub fn get_default_genesis_snapshot_file() -> PathBuf {
+    "genesis.snapshot".into()
+}
+
 /// Reads the JSON file at `path`.
 pub fn read_json<T: serde::de::DeserializeOwned>(path: &Path) -> anyhow::Result<T> {
     let context = || format!("cannot read {}", path.display());

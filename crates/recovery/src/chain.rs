@@ -129,6 +129,7 @@ pub(crate) fn lock_source(path: &Path) -> Result<Option<File>> {
         "source {} is not a data directory: it has no log/, history/ or snapshots/",
         path.display()
     );
+    mesa_storage::check_block_volume(path)?;
     let lock = match File::open(path.join("lock")) {
         Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(None),
         result => result.with_context(|| format!("cannot open the lock of source {}", path.display()))?,

@@ -132,6 +132,9 @@ impl Backend {
             error.data.pruned_timestamp_ms = self.store.get_pruned_time(first_height..=last_height);
             return error;
         }
+        if error == StorageError::NoGenesisSnapshot {
+            return RpcError::new(ErrorCode::HistoryUnavailable, error.to_string());
+        }
         tracing::error!(%error, "an RPC read failed");
         RpcError::new(
             ErrorCode::InternalError,

@@ -87,7 +87,9 @@ fn read_opening_balance(
     match backend.store.list_by_account(account, &request)?.records.pop() {
         Some(record) => Ok(iter_postings(account, &record).last().map(|(_, after)| after)),
         None => match backend.node.read_genesis_balance(account) {
-            Err(error) if error.is_damage() => Ok(None),
+            Err(error) if error.is_damage() || error == mesa_storage::StorageError::NoGenesisSnapshot => {
+                Ok(None)
+            }
             result => Ok(Some(result?.unwrap_or(0))),
         },
     }

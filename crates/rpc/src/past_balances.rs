@@ -96,11 +96,14 @@ impl BalanceReader<'_> {
         Ok(AccountBalance { id, wallet, asset, balance })
     }
 
-    /// Returns the balance that the last posting up to `height` or the genesis left, or `None` if that is pruned.
+    /// Returns the balance that the last posting up to `height` or the genesis left, or `None` if that is pruned or absent.
     fn read_preceding_balance(&mut self, account: AccountId) -> mesa_storage::Result<Option<u64>> {
         match self.find_record(account, 1..=self.height, true) {
             Ok(Some(record)) => Ok(iter_postings(account, &record).last().map(|(_, after)| after)),
-            Ok(None) => Ok(Some(self.backend.node.read_genesis_balance(account)?.unwrap_or(0))),
+            Ok(None) => match self.backend.node.read_genesis_balance(account) {
+                Err(StorageError::NoGenesisSnapshot) => Ok(None),
+                result => Ok(Some(result?.unwrap_or(0))),
+            },
             Err(StorageError::HistoryUnavailable { first_height, last_height })
                 if self.backend.store.is_pruned(&(first_height..=last_height)) =>
             {

@@ -10,6 +10,7 @@ use mesa_types::{ChainId, ValidatorId};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::background::remove_file_gradually;
+use crate::block_volume::{check_block_volume, link_block_volume};
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{self, Metadata, NamedFile, TEMPORARY_SUFFIX};
 use crate::{FileSystemInfo, Snapshot, SnapshotHeader, SnapshotSidecar, is_diff_snapshot};
@@ -58,12 +59,24 @@ pub struct DataDirectory {
     snapshot_lock: Arc<Mutex<()>>,
     /// Set by [`Self::discard_derived_data`].
     pub(crate) is_rebuilding: Arc<AtomicBool>,
-    _lock: Arc<LockedFile>,
+    /// Those of `path`, and of the second volume if there is one.
+    _locks: Arc<Vec<LockedFile>>,
 }
 
 /// Unlocks on drop. Closing does not while a child that another thread has forked holds a copy of the descriptor.
 #[derive(Debug)]
 struct LockedFile(NamedFile);
+
+impl LockedFile {
+    fn lock_directory(path: &Path) -> Result<Self> {
+        let lock = NamedFile::open_writable(&path.join("lock"))?;
+        match lock.file.get_descriptor().map_or(Ok(()), File::try_lock) {
+            Ok(()) => Ok(Self(lock)),
+            Err(TryLockError::WouldBlock) => Err(StorageError::Locked { path: path.to_owned() }),
+            Err(TryLockError::Error(error)) => Err(error).add_context("lock", &lock.path),
+        }
+    }
+}
 
 impl Drop for LockedFile {
     fn drop(&mut self) {
@@ -85,23 +98,33 @@ pub struct StoredSnapshot {
 impl DataDirectory {
     /// Locks `path`, creating it if it is absent, and removes unpublished snapshots and metadata files.
     pub fn open(path: &Path, chain_id: ChainId) -> Result<Self> {
+        Self::open_with_blocks(path, None, chain_id)
+    }
+
+    /// Like [`Self::open`], and keeps the log and the history in `block_directory`. Later calls need not name it.
+    pub fn open_with_blocks(path: &Path, block_directory: Option<&Path>, chain_id: ChainId) -> Result<Self> {
         files::create_directory(path)?;
-        let lock = NamedFile::open_writable(&path.join("lock"))?;
-        match lock.file.get_descriptor().map_or(Ok(()), File::try_lock) {
-            Ok(()) => {}
-            Err(TryLockError::WouldBlock) => return Err(StorageError::Locked { path: path.to_owned() }),
-            Err(TryLockError::Error(error)) => return Err(error).add_context("lock", &lock.path),
+        let mut locks = vec![LockedFile::lock_directory(path)?];
+        if let Some(block_directory) = block_directory {
+            link_block_volume(path, block_directory, chain_id)?;
         }
-        let lock = LockedFile(lock);
-        let file_system = FileSystemInfo::probe(&lock.0.path)?;
+        let block_path = check_block_volume(path)?;
+        locks.extend(block_path.as_deref().map(LockedFile::lock_directory).transpose()?);
+        let mut file_system = FileSystemInfo::probe(&locks[0].0.path)?;
         file_system.log_warnings(path);
+        if let Some(block_path) = &block_path {
+            let block_system = FileSystemInfo::probe(&locks[1].0.path)?;
+            block_system.log_warnings(block_path);
+            file_system.has_direct_io &= block_system.has_direct_io;
+            file_system.is_volatile |= block_system.is_volatile;
+        }
         let directory = Self {
             path: path.to_owned(),
             chain_id,
             file_system,
             snapshot_lock: Arc::default(),
             is_rebuilding: Arc::default(),
-            _lock: Arc::new(lock),
+            _locks: Arc::new(locks),
         };
         let snapshot_path = directory.get_snapshots_path();
         for path in [&directory.get_log_path(), &directory.get_history_path(), &snapshot_path] {
@@ -374,7 +397,7 @@ impl DataDirectory {
         Ok(())
     }
 
-    /// Returns the properties of the directory's file system.
+    /// Returns the properties that the directory's file systems have together.
     pub fn get_file_system(&self) -> FileSystemInfo {
         self.file_system
     }
@@ -427,7 +450,7 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let open_directory = || DataDirectory::open(root.path(), ChainId([1; 32]));
         let directory = open_directory().unwrap();
-        let _inherited_file = directory._lock.0.file.get_descriptor().unwrap().try_clone().unwrap();
+        let _inherited_file = directory._locks[0].0.file.get_descriptor().unwrap().try_clone().unwrap();
         drop(directory.clone());
         assert!(matches!(open_directory(), Err(StorageError::Locked { .. })));
         drop(directory);

@@ -1,7 +1,7 @@
 //! The thresholds of free disk space, and what a store frees below them (`docs/storage.md#a-full-disk`).
 
 use std::io::ErrorKind;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use crate::background::run_at_low_priority;
 use crate::error::{IoContext, Result, StorageError};
@@ -50,28 +50,51 @@ fn describe_shortage(path: &Path, actual: u64, expected: u64) -> StorageError {
     StorageError::Io { operation: "write", path: path.to_owned(), kind: ErrorKind::StorageFull, message }
 }
 
+/// Fails unless the file system of the directory `path` has `byte_count` free bytes, and no quota or limit refuses them.
+fn probe_allocation(path: &Path, byte_count: u64) -> Result<()> {
+    let available_bytes = DiskSpace::measure(path)?.available_bytes;
+    if available_bytes < byte_count {
+        return Err(describe_shortage(path, available_bytes, byte_count));
+    }
+    let file = NamedFile::create_temporary(&path.join(format!("{}probe", mesa_files::TEMPORARY_PREFIX)))?;
+    files::remove_file(&file.path)?;
+    let Some(descriptor) = file.file.get_descriptor() else { return Ok(()) };
+    rustix::fs::fallocate(descriptor, rustix::fs::FallocateFlags::empty(), 0, byte_count)
+        .map_err(std::io::Error::from)
+        .add_context("allocate", &file.path)
+}
+
 impl DataDirectory {
-    /// Fails unless the file system has `byte_count` free bytes, and no quota or limit refuses them.
-    fn probe_allocation(&self, byte_count: u64) -> Result<()> {
-        let available_bytes = DiskSpace::measure(self.get_path())?.available_bytes;
-        if available_bytes < byte_count {
-            return Err(describe_shortage(self.get_path(), available_bytes, byte_count));
-        }
-        let file = NamedFile::create_temporary(&self.get_snapshots_path().join("probe"))?;
-        files::remove_file(&file.path)?;
-        let Some(descriptor) = file.file.get_descriptor() else { return Ok(()) };
-        rustix::fs::fallocate(descriptor, rustix::fs::FallocateFlags::empty(), 0, byte_count)
-            .map_err(std::io::Error::from)
-            .add_context("allocate", &file.path)
+    /// Returns the path of the snapshots and that of the blocks, which may be on different volumes.
+    pub fn list_volume_paths(&self) -> [PathBuf; 2] {
+        [self.get_snapshots_path(), self.get_history_path()]
     }
 
-    /// Whether the file system or a limit refuses the space of one more snapshot and a log segment.
+    /// Whether a volume would have less than its reserve after a write of `snapshot_bytes` to the snapshots.
+    pub(crate) fn is_below_reserve(
+        &self,
+        min_free_disk_bytes: Option<u64>,
+        snapshot_bytes: u64,
+    ) -> Result<bool> {
+        let [snapshots, blocks] = self.list_volume_paths().map(|path| DiskSpace::measure(&path));
+        Ok(snapshots?.is_below_reserve(min_free_disk_bytes, snapshot_bytes)
+            || blocks?.is_below_reserve(min_free_disk_bytes, 0))
+    }
+
+    /// Whether the blocks' file system or a limit refuses the space of a log segment, and of one more snapshot if those
+    /// are on it too.
     pub fn is_nearly_full(&self) -> Result<bool> {
+        let [snapshot_device, block_device] = self.list_volume_paths().map(|path| {
+            use_file_system(&path, |system| system.get_status(&path))
+                .map(|status| status.identity.0)
+                .add_context("stat", &path)
+        });
         let mut paths =
             self.list_snapshot_heights()?.into_iter().map(|height| self.get_snapshot_path(height));
         let path = paths.find(|path| !is_diff_snapshot(path)).unwrap_or(self.get_snapshot_path(0));
-        let byte_count = SEGMENT_BYTES + files::find_length(&path)?.unwrap_or(0);
-        Ok(self.probe_allocation(byte_count).is_err_and(|error| {
+        let snapshot_bytes = files::find_length(&path)?.unwrap_or(0);
+        let byte_count = SEGMENT_BYTES + if snapshot_device? == block_device? { snapshot_bytes } else { 0 };
+        Ok(probe_allocation(&self.get_history_path(), byte_count).is_err_and(|error| {
             error.is_out_of_space() || matches!(error, StorageError::Io { kind: ErrorKind::FileTooLarge, .. })
         }))
     }
@@ -83,8 +106,15 @@ impl DataDirectory {
 
     /// Like [`Self::find_shortage`], for a start that writes `replay_bytes` again.
     fn find_shortage_for(&self, replay_bytes: u64) -> Result<Option<StorageError>> {
-        let byte_count = replay_bytes + (DiskSpace::measure(self.get_path())?.size_bytes / 64).min(64 << 20);
-        Ok(self.probe_allocation(byte_count).err().filter(StorageError::is_out_of_space))
+        for (path, written_bytes) in self.list_volume_paths().into_iter().zip([0, replay_bytes]) {
+            let byte_count = written_bytes + (DiskSpace::measure(&path)?.size_bytes / 64).min(64 << 20);
+            if let Some(shortage) =
+                probe_allocation(&path, byte_count).err().filter(StorageError::is_out_of_space)
+            {
+                return Ok(Some(shortage));
+            }
+        }
+        Ok(None)
     }
 }
 
@@ -106,8 +136,7 @@ impl Shared {
 
     /// Removes the older snapshots if the disk lacks `byte_count` above its reserve. Returns whether it removed one.
     fn restore_reserve(&self, byte_count: u64) -> Result<bool> {
-        let space = DiskSpace::measure(self.directory.get_path())?;
-        Ok(space.is_below_reserve(self.history.config.min_free_disk_bytes, byte_count)
+        Ok(self.directory.is_below_reserve(self.history.config.min_free_disk_bytes, byte_count)?
             && self.remove_older_snapshots()?)
     }
 
@@ -143,6 +172,11 @@ impl Shared {
 }
 
 impl ChainStore {
+    /// Whether a volume with `space` has less than the reserve of this store.
+    pub fn is_below_reserve(&self, space: DiskSpace) -> bool {
+        space.is_below_reserve(self.shared.history.config.min_free_disk_bytes, 0)
+    }
+
     /// Frees space for the download of a snapshot of `byte_count`, and fails if that still does not fit.
     pub fn reserve_download_space(&self, byte_count: u64) -> Result<()> {
         self.shared.reserve_snapshot_space(byte_count)?.map_or(Ok(()), Err)
@@ -167,7 +201,7 @@ impl ChainStore {
             }
         }
         // Only then do the expired records of one segment matter.
-        if DiskSpace::measure(directory.get_path())?.available_bytes < SEGMENT_BYTES {
+        if DiskSpace::measure(&directory.get_log_path())?.available_bytes < SEGMENT_BYTES {
             log.trim_first_segment(history.find_pruned_log_height(self.shared.get_history_height())?, stop)?;
         }
         Ok(directory.find_shortage_for(history.discarded_bytes)?.or(pruning_shortage))

@@ -23,6 +23,10 @@ pub enum StorageError {
     Locked { path: PathBuf },
     #[error("data directory {path} already has a block log, expected an unused directory")]
     AlreadyInitialized { path: PathBuf },
+    #[error("data directory {path} cannot use its second volume: {reason}")]
+    BlockVolume { path: PathBuf, reason: String },
+    #[error("this node runs without genesis.snapshot; ask one that has it")]
+    NoGenesisSnapshot,
     #[error("log record has {actual} bytes, expected at most {limit}")]
     RecordTooLong { limit: usize, actual: usize },
     #[error("block at height {height} has parent {actual}, expected {expected}")]

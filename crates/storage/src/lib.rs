@@ -6,6 +6,7 @@
 //!   be rebuilt from a snapshot and the log.
 
 mod background;
+mod block_volume;
 mod chain;
 mod checkpoints;
 mod checksum;
@@ -31,6 +32,7 @@ mod store;
 mod time_descents;
 mod workers;
 
+pub use block_volume::check_block_volume;
 pub use checkpoints::{CHECKPOINT_INTERVAL, Checkpoints, SHARED_CHECKPOINT_INTERVAL};
 pub use config::{SnapshotVerifier, StorageEvent, StoreConfig, StoreHooks};
 pub use direct_io::DirectReader;

@@ -28,8 +28,8 @@ use crate::state::change_index::{ChangeIndex, ChangeIndexes};
 use crate::time_descents::TimeDescents;
 use crate::workers::{Shared, Task};
 use crate::{
-    ChainPosition, DataDirectory, DiskSpace, LogReader, PackedSnapshot, ReadLevel, SnapshotSidecar,
-    StateView, StoreConfig, StoreHooks,
+    ChainPosition, DataDirectory, LogReader, PackedSnapshot, ReadLevel, SnapshotSidecar, StateView,
+    StoreConfig, StoreHooks,
 };
 
 /// `finalize_block` blocks while a background thread is this many blocks behind.
@@ -171,7 +171,7 @@ impl ChainStore {
             accounts: ChangeIndex::new(tables.accounts.get_length(), header.height),
         };
         // The caller has just verified the snapshot that remains.
-        if DiskSpace::measure(directory.get_path())?.is_below_reserve(config.min_free_disk_bytes, 0) {
+        if directory.is_below_reserve(config.min_free_disk_bytes, 0)? {
             directory.remove_older_snapshots(header.height, |_| Ok(true))?;
         }
         let mut stored_history = History::open(directory, log.clone(), &config, maintenance_sender)?;

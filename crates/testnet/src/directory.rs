@@ -148,6 +148,7 @@ impl NetworkDirectory {
             trusted_results: Vec::new(),
             key_file: "key.json".into(),
             data_directory: DATA_DIRECTORY.into(),
+            block_directory: None,
             peer_listen: listeners.peer,
             rpc_listen: listeners.rpc,
             monitoring_listen: Some(listeners.monitoring),

@@ -47,6 +47,7 @@ impl LocalGateway {
                 genesis_snapshot_file: Path::new("..").join(SNAPSHOT_FILE),
                 successor_genesis_file: None,
                 data_directory: DATA_DIRECTORY.into(),
+                block_directory: None,
                 rpc_listen: get_address(base_port),
                 monitoring_listen: base_port.checked_add(1).map(get_address),
                 validator_addresses,

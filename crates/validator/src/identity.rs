@@ -59,7 +59,11 @@ impl Identity {
     pub fn wait_for_membership(config: &Config) -> anyhow::Result<(Self, DataDirectory, Discovery)> {
         let identity = Self::read_files(config)?;
         let (key, sets) = (identity.keys.get_public_key(), &identity.sets);
-        let directory = DataDirectory::open(&config.data_directory, identity.chain_id)?;
+        let directory = DataDirectory::open_with_blocks(
+            &config.data_directory,
+            config.block_directory.as_deref(),
+            identity.chain_id,
+        )?;
         let key_file = RetirementRecord::permit_signing(&config.key_file, &key, &identity.genesis)?;
         let discovery = Discovery::new(config.bootstrap_peers.clone(), identity.peer_addresses.clone())?;
         if let Some(hash) = require_trusted_set(config, sets, &directory)? {
@@ -191,7 +195,11 @@ pub fn initialize_data_directory(config: &Config) -> anyhow::Result<()> {
             identity.chain_id
         );
     }
-    let directory = DataDirectory::open(&config.data_directory, identity.chain_id)?;
+    let directory = DataDirectory::open_with_blocks(
+        &config.data_directory,
+        config.block_directory.as_deref(),
+        identity.chain_id,
+    )?;
     ensure!(
         directory.list_snapshots()?.is_empty(),
         "{} already holds a chain",

@@ -1,10 +1,11 @@
-//! Estimates how fast the data directory's file system fills.
+//! Estimates how fast the data directory's file systems fill.
 
 use std::collections::VecDeque;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use mesa_api::DiskStatus;
+use mesa_storage::DiskSpace;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
 /// Ten minutes. A shorter series would mostly measure the first snapshots.
@@ -12,6 +13,16 @@ const MIN_SAMPLE_COUNT: usize = 60;
 /// Six hours.
 const MAX_SAMPLE_COUNT: usize = 2_160;
 const WARNING_INTERVAL: Duration = Duration::from_secs(3_600);
+
+/// Returns the one of `statuses` that admission and the alerts must act on first.
+pub(super) fn select_worse_disk(
+    statuses: impl Iterator<Item = DiskStatus>,
+    is_below_reserve: impl Fn(DiskSpace) -> bool,
+) -> Option<DiskStatus> {
+    statuses.min_by_key(|status @ &DiskStatus { size_bytes, available_bytes, .. }| {
+        (!is_below_reserve(DiskSpace { size_bytes, available_bytes }), !status.is_low(), available_bytes)
+    })
+}
 
 #[derive(Default)]
 pub(super) struct DiskTracker {
@@ -85,6 +96,19 @@ mod tests {
             Some(1_000)
         );
         assert_eq!(estimate_growth(1_200, |second| (1_200 - second) * 1_000), Some(0));
+    }
+
+    #[test]
+    fn volume_below_its_reserve_is_reported_before_a_low_or_a_smaller_one() {
+        let [small, low, full] =
+            [(10, 9), (10_000, 500), (1_000, 600)].map(|(size_bytes, available_bytes)| DiskStatus {
+                size_bytes,
+                available_bytes,
+                growth_bytes_per_second: None,
+            });
+        let select_disk =
+            |pair: [DiskStatus; 2]| select_worse_disk(pair.into_iter(), |space| space.size_bytes == 1_000);
+        assert_eq!([[small, low], [low, full]].map(select_disk), [Some(low), Some(full)]);
     }
 
     #[test]

@@ -18,7 +18,7 @@ use tokio::net::TcpListener;
 
 pub use self::condition::build_condition;
 use self::condition::find_slow_io;
-use self::disk::DiskTracker;
+use self::disk::{DiskTracker, select_worse_disk};
 pub use self::exporter::{Scrape, build_flag, build_time_counter};
 pub use self::routes::select_status_code;
 pub(crate) use self::wait_reporter::WaitReporter;
@@ -114,17 +114,21 @@ fn notify_service_manager(notifications: &[NotifyState<'_>]) {
 }
 
 async fn publish_observations(node: Arc<dyn MonitoredNode>) {
-    let mut disk_tracker = DiskTracker::default();
+    let mut disk_trackers = <[DiskTracker; 2]>::default();
     loop {
         // This reads the file system, and the runtime's threads also serve clients.
         let node = node.clone();
         let task = tokio::task::spawn_blocking(move || {
-            let path = node.get_sources().directory.get_path();
-            node.publish_observations(disk_tracker.measure_disk(path, Instant::now()));
-            disk_tracker
+            let sources = node.get_sources();
+            let volumes = disk_trackers.iter_mut().zip(sources.directory.list_volume_paths());
+            let statuses = volumes.filter_map(|(tracker, path)| tracker.measure_disk(&path, Instant::now()));
+            node.publish_observations(select_worse_disk(statuses, |space| {
+                sources.store.is_below_reserve(space)
+            }));
+            disk_trackers
         });
-        let Ok(tracker) = task.await else { return };
-        disk_tracker = tracker;
+        let Ok(trackers) = task.await else { return };
+        disk_trackers = trackers;
         tokio::time::sleep(OBSERVATION_INTERVAL).await;
     }
 }

@@ -128,7 +128,7 @@ impl History {
             return Ok(first_kept_height);
         }
         let directory = &self.context.directory;
-        let space = DiskSpace::measure(directory.get_path())?;
+        let space = DiskSpace::measure(&directory.get_history_path())?;
         let lacks_space = space.is_below_reserve(self.config.min_free_disk_bytes, space.size_bytes / 4)
             || directory.is_nearly_full()?;
         Ok(if lacks_space { first_kept_height } else { first_unserved_height })

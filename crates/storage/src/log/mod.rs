@@ -249,7 +249,7 @@ impl BlockLog {
             path,
             segment,
             segment_bytes: SEGMENT_BYTES
-                .min(DiskSpace::measure(directory.get_path())?.size_bytes / MIN_SEGMENTS_PER_DISK),
+                .min(DiskSpace::measure(&directory.get_log_path())?.size_bytes / MIN_SEGMENTS_PER_DISK),
             safety_state: safety_state.clone(),
             max_height: scan.max_height,
             reader: reader.clone(),

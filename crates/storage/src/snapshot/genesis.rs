@@ -13,14 +13,43 @@ use rustc_hash::FxHashMap;
 use super::file::FIRST_TABLE_OFFSET;
 use crate::checksum::{compute_checksum, extend_checksum};
 use crate::error::{IoContext, Result, StorageError};
-use crate::files::NamedFile;
+use crate::files::{self, NamedFile};
 use crate::{DirectReader, Snapshot, SnapshotHeader};
 
 const PAGE_BYTES: u64 = 16 << 10;
 const TABLE_LENGTH_BYTES: u64 = size_of::<u32>() as u64;
 
+/// The state before the first block. Without the file, every read fails with [`StorageError::NoGenesisSnapshot`].
+pub struct GenesisSnapshot(Option<GenesisFile>);
+
+impl GenesisSnapshot {
+    /// Fails if a file at `path` lacks the `expected` header or its whole length. `verify` reads and judges all of it on
+    /// another thread, and reads of records wait for that.
+    pub fn open(
+        path: &Path,
+        expected: &SnapshotHeader,
+        verify: impl FnOnce(&mut dyn Read) -> Result<(), String> + Send + 'static,
+    ) -> Result<Self> {
+        if !files::is_present(path)? {
+            tracing::info!(path = %path.display(), "the genesis snapshot is absent, so reads of genesis records fail");
+            return Ok(Self(None));
+        }
+        GenesisFile::open(path, expected, verify).map(Some).map(Self)
+    }
+
+    /// Returns `None` if `account` was opened later.
+    pub fn read_balance(&self, account: AccountId) -> Result<Option<u64>> {
+        self.0.as_ref().ok_or(StorageError::NoGenesisSnapshot)?.read_balance(account)
+    }
+
+    /// Returns the first nonce of `sequence` on this chain.
+    pub fn read_nonce(&self, sequence: SequenceId) -> Result<u64> {
+        self.0.as_ref().ok_or(StorageError::NoGenesisSnapshot)?.read_nonce(sequence)
+    }
+}
+
 /// The file has no checksums, so they are computed while it is verified, and each read is compared with them.
-pub struct GenesisSnapshot {
+struct GenesisFile {
     file: NamedFile,
     /// The byte range of the trade sequences.
     trade_sequence_range: Range<u64>,
@@ -55,10 +84,8 @@ fn compute_accounts_offset(wallet_count: u32) -> u64 {
     FIRST_TABLE_OFFSET + TABLE_LENGTH_BYTES + u64::from(wallet_count) * size_of::<Wallet>() as u64
 }
 
-impl GenesisSnapshot {
-    /// Fails unless the file at `path` has the `expected` header and its whole length. `verify` reads and judges all
-    /// of it on another thread, and reads of records wait for that.
-    pub fn open(
+impl GenesisFile {
+    fn open(
         path: &Path,
         expected: &SnapshotHeader,
         verify: impl FnOnce(&mut dyn Read) -> Result<(), String> + Send + 'static,
@@ -96,16 +123,14 @@ impl GenesisSnapshot {
         Ok(snapshot)
     }
 
-    /// Returns `None` if `account` was opened later.
-    pub fn read_balance(&self, account: AccountId) -> Result<Option<u64>> {
+    fn read_balance(&self, account: AccountId) -> Result<Option<u64>> {
         let [wallet_count, account_count] = self.read_table_lengths()?;
         let record =
             self.read_record::<Account>(compute_accounts_offset(wallet_count), account_count, account.0)?;
         Ok(record.map(|record| record.balance))
     }
 
-    /// Returns the first nonce of `sequence` on this chain.
-    pub fn read_nonce(&self, SequenceId { wallet, is_trade }: SequenceId) -> Result<u64> {
+    fn read_nonce(&self, SequenceId { wallet, is_trade }: SequenceId) -> Result<u64> {
         if is_trade {
             return Ok(self.read_trade_nonces()?.get(&wallet).copied().unwrap_or(FIRST_TRADE_NONCE));
         }
