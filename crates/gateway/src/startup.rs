@@ -104,7 +104,7 @@ fn run_until_failure(config: &GatewayConfig) -> anyhow::Result<()> {
     }
     let RestoredState { execution, store, log, records, base_result, base_proof } = restored?;
     let base_header = base_proof.as_ref().map(|proof| proof.header);
-    let served_check = ServedCheck::new(&settings, &execution.guard)?;
+    let served_check = ServedCheck::new(&settings, &execution.guard, &store)?;
     // Clients' calls do not run on these threads, so they delay neither blocks nor forwarded transactions.
     let upstream_runtime = build_runtime("upstream", core_count.div_ceil(4))?;
     let upstream_handle = upstream_runtime.handle();

@@ -1,7 +1,8 @@
 //! The auditor's balances and nonces at each height that the server can name, readable without the auditor's thread.
 //!
-//! A record comes from the newest retained block that wrote it, or else from the base, which holds each wallet's nonces
-//! and account count, each seat, and randomly keyed hashes of each account and of recent transaction ids.
+//! A record comes from the newest retained block that wrote it, or else from the base. That holds each seat and trade
+//! sequence, and keyed hashes of recent transaction ids. Of wallets and accounts it holds only sums, against which it
+//! verifies the records of a [`RecordSource`].
 
 use std::collections::{HashMap, VecDeque};
 use std::hash::BuildHasher;
@@ -11,7 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytemuck::{Pod, pod_read_unaligned};
 use foldhash::quality::RandomState;
 use mesa_api::{AccountInfo, Commitment, Context, ErrorCode, RpcError, SeatInfo, WalletInfo};
-use mesa_auditor::records::{Account, Seat, TRADE_NONCES, TradeSequence, Wallet};
+use mesa_auditor::records::{Account, NONE, Seat, TRADE_NONCES, TradeSequence, Wallet};
 use mesa_auditor::{Auditor, Hash, Head, Receipt, Table, TableChanges};
 use parking_lot::{Mutex, RwLock};
 use serde::Deserialize;
@@ -21,6 +22,7 @@ use crate::block::AuditedBlock;
 use crate::expected::encode_seat;
 use crate::messages::check_finality;
 use crate::postings::AuditedOwner;
+use crate::record_sums::{Group, RecordSource, RecordSums, SummedRecord};
 use crate::verdict::{CheckResult, Failure, Mismatch, compare_json, ensure_correct, require_known};
 
 /// A finalized read can be checked until this many later blocks are finalized.
@@ -32,8 +34,8 @@ const ID_QUEUE_CAPACITY: usize = 1 << 16;
 const MAX_EARLIER_BLOCKS: usize = 1 << 14;
 const EARLIER_ID_TARGET: usize = 1 << 20;
 
-/// The retained blocks write about 70,000 accounts at 100,000 tx/s, so few others share an element with one of those.
-const WRITE_HEIGHT_COUNT: usize = 1 << 19;
+/// The retained blocks write about 100,000 records at 100,000 tx/s, so few others share an element with one of those.
+const WRITE_HEIGHT_COUNT: usize = 1 << 20;
 
 const SEAT_SUBJECT: &str = "a deposit";
 
@@ -46,12 +48,10 @@ pub type MismatchHandler = Box<dyn Fn(Mismatch) + Send + Sync>;
 /// The state after `head`.
 struct Base {
     head: Head,
-    account_hashes: Vec<u32>,
-    nonces: Vec<u64>,
+    wallets: RecordSums<Wallet>,
+    accounts: RecordSums<Account>,
     /// By wallet, each with its index.
     trade_sequences: HashMap<u32, (u32, TradeSequence)>,
-    /// By wallet.
-    account_counts: Vec<u32>,
     /// The hashes of executed ids, by their low bits.
     id_hashes: Vec<VecDeque<u64>>,
     /// Keyed by market and wallet.
@@ -76,9 +76,10 @@ pub struct Reference {
     pub(crate) chain_id: Hash,
     pub(crate) hasher: RandomState,
     base: RwLock<Base>,
+    source: Box<dyn RecordSource>,
     /// The confirmed blocks above the base, oldest first. A reader clones the `Arc`, so its search holds no lock.
     blocks: Mutex<Arc<VecDeque<Arc<AuditedBlock>>>>,
-    /// By account id modulo the length, the last height that wrote such an account. It is set before `blocks` has that block.
+    /// The last height that wrote a wallet or an account with this [`locate_write_height`]. It is set before `blocks` has that block.
     write_heights: Vec<AtomicU64>,
     finalized_height: AtomicU64,
     /// The height of the first head, or 0 after [`Self::load_earlier_ids`].
@@ -94,9 +95,8 @@ fn find_written<R: Pod>(block: &AuditedBlock, table: Table, id: u32) -> Option<R
     Some(pod_read_unaligned(find_changes(block, table)?.find_record(id)?.1))
 }
 
-/// Returns the owners of the accounts from `first_id` on, which `block` has opened.
-fn iter_new_owners(block: &AuditedBlock, first_id: usize) -> impl Iterator<Item = u32> {
-    (first_id as u32..).map_while(|id| Some(find_written::<Account>(block, Table::Accounts, id)?.wallet))
+fn locate_write_height(table: Table, id: u32) -> usize {
+    (2 * id as usize + usize::from(table == Table::Wallets)) % WRITE_HEIGHT_COUNT
 }
 
 /// Returns the ids of the transactions that consumed a nonce in `block`.
@@ -106,33 +106,20 @@ fn iter_executed_ids(block: &AuditedBlock) -> impl Iterator<Item = &Hash> {
     executed.map(|receipt| receipt.id).filter(|id| **id != block.head.block_id)
 }
 
-/// The spare capacity is never touched until the table grows, and spares the committer a copy then.
-fn build_column<T>(values: impl ExactSizeIterator<Item = T>) -> Vec<T> {
-    let mut column = Vec::with_capacity(2 * values.len());
-    column.extend(values);
-    column
-}
-
-fn update_column<R: Pod, T: Pod>(column: &mut Vec<T>, changes: TableChanges, convert: impl Fn(&R) -> T) {
-    let length = changes.indexes.last().map_or(0, |index| *index as usize + 1);
-    column.resize(column.len().max(length), T::zeroed());
-    for (index, _, after) in changes.iter_records() {
-        column[index as usize] = convert(&pod_read_unaligned(after));
-    }
-}
-
 fn key_trade_sequence(index: u32, bytes: &[u8]) -> (u32, (u32, TradeSequence)) {
     let sequence: TradeSequence = pod_read_unaligned(bytes);
     (sequence.wallet, (index, sequence))
 }
 
-fn hash_account(hasher: &RandomState, account: &Account) -> u32 {
-    hasher.hash_one((account.wallet, account.asset, account.balance, account.held, account.is_frozen()))
-        as u32
+/// An account's id, wallet, asset, balance and held amount, and whether it is frozen.
+type AccountFields = (u32, u32, u32, u64, u64, bool);
+
+fn list_account_fields(id: u32, account: &Account) -> AccountFields {
+    (id, account.wallet, account.asset, account.balance, account.held, account.is_frozen())
 }
 
-/// Returns the id and the hash of `account` as a client reads them from its JSON.
-fn hash_served_account(hasher: &RandomState, account: &AccountInfo) -> Option<(u32, u32)> {
+/// Returns the fields of `account` as a client reads them from its JSON.
+fn parse_served_account(account: &AccountInfo) -> Option<AccountFields> {
     #[derive(Deserialize)]
     struct Fields<'a> {
         id: u32,
@@ -145,40 +132,38 @@ fn hash_served_account(hasher: &RandomState, account: &AccountInfo) -> Option<(u
     }
     let text = serde_json::to_string(account).ok()?;
     let Fields { id, wallet, asset, balance, held, is_frozen } = serde_json::from_str(&text).ok()?;
-    Some((
-        id,
-        hasher.hash_one((wallet, asset, balance.parse::<u64>().ok()?, held.parse::<u64>().ok()?, is_frozen))
-            as u32,
-    ))
+    Some((id, wallet, asset, balance.parse().ok()?, held.parse().ok()?, is_frozen))
 }
 
 impl Reference {
-    /// Starts at the head of `auditor`, which counts as finalized.
-    pub fn new(auditor: &Auditor, handle_mismatch: MismatchHandler) -> Arc<Self> {
+    /// Starts at the head of `auditor`, which counts as finalized. `source` must finalize each later block after the feed.
+    pub fn new(
+        auditor: &Auditor,
+        source: Box<dyn RecordSource>,
+        handle_mismatch: MismatchHandler,
+    ) -> Arc<Self> {
         let (head, hasher, mut seats) = (auditor.get_head(), RandomState::default(), HashMap::new());
         for market in 0..auditor.get_table_length(Table::Markets) {
             let bytes = auditor.get_table_bytes(Table::Seats(market));
             let records = bytes.chunks_exact(size_of::<Seat>());
             seats.extend(records.map(pod_read_unaligned).map(|seat: Seat| ((market, seat.wallet), seat)));
         }
-        let account_hashes =
-            build_column(auditor.iter_accounts().map(|account| hash_account(&hasher, &account)));
-        let nonces = build_column(auditor.iter_wallets().map(|wallet| wallet.nonce));
+        let (wallets, accounts) = std::thread::scope(|scope| {
+            let wallets = scope.spawn(|| RecordSums::new(auditor.iter_wallets()));
+            let accounts = RecordSums::new(auditor.iter_accounts());
+            (wallets.join().expect("summing does not panic"), accounts)
+        });
         let bytes = auditor.get_table_bytes(Table::TradeSequences);
         let records = bytes.chunks_exact(size_of::<TradeSequence>());
         let trade_sequences =
             (0..).zip(records).map(|(index, bytes)| key_trade_sequence(index, bytes)).collect();
-        let mut account_counts = build_column(std::iter::repeat_n(0, nonces.len()));
-        for account in auditor.iter_accounts() {
-            account_counts[account.wallet as usize] += 1;
-        }
         let id_hashes =
             Vec::from_iter((0..ID_QUEUE_COUNT).map(|_| VecDeque::with_capacity(ID_QUEUE_CAPACITY)));
         Arc::new(Self {
             chain_id: head.chain_id,
             hasher,
-            base: Base { head, account_hashes, nonces, trade_sequences, account_counts, id_hashes, seats }
-                .into(),
+            base: Base { head, wallets, accounts, trade_sequences, id_hashes, seats }.into(),
+            source,
             blocks: Mutex::default(),
             write_heights: (0..WRITE_HEIGHT_COUNT).map(|_| 0.into()).collect(),
             finalized_height: head.height.into(),
@@ -193,11 +178,14 @@ impl Reference {
 
     /// Appends a confirmed block, on one thread at a time. After a gap, no later height can be checked.
     pub(crate) fn push_block(&self, block: &Arc<AuditedBlock>) {
-        let tip = self.blocks.lock().back().map_or_else(|| self.base.read().head, |tip| tip.head);
-        if block.header.parent_id == tip.block_id {
-            for id in find_changes(block, Table::Accounts).map_or(&[][..], |changes| changes.indexes) {
-                self.write_heights[*id as usize % WRITE_HEIGHT_COUNT]
-                    .store(block.head.height, Ordering::Relaxed);
+        // A reader takes the lock of `blocks` while it holds that of `base`.
+        let tip = self.blocks.lock().back().map(|tip| tip.head);
+        if block.header.parent_id == tip.unwrap_or_else(|| self.base.read().head).block_id {
+            for table in [Table::Wallets, Table::Accounts] {
+                for id in find_changes(block, table).map_or(&[][..], |changes| changes.indexes) {
+                    self.write_heights[locate_write_height(table, *id)]
+                        .store(block.head.height, Ordering::Relaxed);
+                }
             }
             Arc::make_mut(&mut self.blocks.lock()).push_back(block.clone());
         }
@@ -214,20 +202,11 @@ impl Reference {
             let id_hashes = iter_executed_ids(block).map(|id| self.hasher.hash_one(id)).collect();
             let mut base = self.base.write();
             base.insert_id_hashes(id_hashes);
-            let wallet_count = block.get_state().map_or(0, |state| state.wallet_count as usize);
-            base.account_counts.resize(wallet_count, 0);
-            for wallet in iter_new_owners(block, base.account_hashes.len()) {
-                base.account_counts[wallet as usize] += 1;
-            }
             base.head = block.head;
             for changes in block.get_state().iter().flat_map(|state| state.result.iter_changes()) {
                 match changes.table {
-                    Table::Accounts => update_column(&mut base.account_hashes, changes, |account| {
-                        hash_account(&self.hasher, account)
-                    }),
-                    Table::Wallets => {
-                        update_column(&mut base.nonces, changes, |wallet: &Wallet| wallet.nonce)
-                    }
+                    Table::Accounts => base.accounts.apply_changes(changes),
+                    Table::Wallets => base.wallets.apply_changes(changes),
                     Table::TradeSequences => base.trade_sequences.extend(
                         changes.iter_records().map(|(index, _, after)| key_trade_sequence(index, after)),
                     ),
@@ -267,13 +246,56 @@ impl Reference {
         require_known(is_retained.then(|| value.unwrap_or_else(|| read_base(&base))))
     }
 
+    /// Returns the auditor's record `id` at `height`, or `None` if it does not exist there.
+    fn find_record<R: SummedRecord>(
+        &self,
+        height: u64,
+        id: u32,
+        get_sums: fn(&Base) -> &RecordSums<R>,
+    ) -> CheckResult<Option<R::Fields>> {
+        let write_height = &self.write_heights[locate_write_height(R::TABLE, id)];
+        let find_in_block = |block: &AuditedBlock| {
+            (block.head.height <= write_height.load(Ordering::Relaxed)).then_some(())?;
+            Some(Ok(Some(find_written::<R>(block, R::TABLE, id)?.get_fields())))
+        };
+        self.find_value(height, find_in_block, |base| {
+            let sums = get_sums(base);
+            (id < sums.get_length()).then(|| self.read_base_record(base.head.height, sums, id)).transpose()
+        })?
+    }
+
+    /// Takes the record's group from the source, and returns it to the base, whose lock the caller holds.
+    fn read_base_record<R: SummedRecord>(
+        &self,
+        base_height: u64,
+        sums: &RecordSums<R>,
+        id: u32,
+    ) -> CheckResult<R::Fields> {
+        let mut group = Group::read(&*self.source, id);
+        if let Some(record) = sums.verify_record(&group, id) {
+            return Ok(record);
+        }
+        for height in (base_height + 1..=group.height).rev() {
+            let block = require_known(self.find_block(height))?;
+            find_changes(&block, R::TABLE).into_iter().for_each(|changes| group.revert_changes(changes));
+        }
+        require_known((group.height >= base_height).then_some(()))?;
+        sums.verify_record(&group, id).ok_or_else(|| {
+            Failure::Wrong(format!(
+                "the group of record {id} in {:?} at height {} does not have the auditor's sum",
+                R::TABLE,
+                group.height
+            ))
+        })
+    }
+
+    fn find_account(&self, height: u64, id: u32) -> CheckResult<Option<Account>> {
+        self.find_record(height, id, |base| &base.accounts)
+    }
+
     /// Returns `None` if `wallet` does not exist at `height`.
     pub(crate) fn find_nonce(&self, wallet: u32, is_trade: bool, height: u64) -> CheckResult<Option<u64>> {
-        let nonce = self.find_value(
-            height,
-            |block| find_written(block, Table::Wallets, wallet).map(|record: Wallet| Some(record.nonce)),
-            |base| base.nonces.get(wallet as usize).copied(),
-        )?;
+        let nonce = self.find_record(height, wallet, |base| &base.wallets)?.map(|record| record.nonce);
         if nonce.is_none() || !is_trade {
             return Ok(nonce);
         }
@@ -361,10 +383,9 @@ impl Reference {
     /// Checks the account `id` at `height`. `None` says that it does not exist.
     pub fn check_account(&self, height: u64, id: u32, actual: Option<&AccountInfo>) -> Result<(), RpcError> {
         self.run_check("a balance", || {
-            let expected = self.find_account_hash(height, id)?;
+            let expected = self.find_account(height, id)?.map(|account| list_account_fields(id, &account));
             ensure_correct!(
-                actual.map(|account| hash_served_account(&self.hasher, account))
-                    == expected.map(|hash| Some((id, hash))),
+                actual.map(parse_served_account) == expected.map(Some),
                 "account {id} at height {height} is {}, expected the auditor's record",
                 json!(actual)
             );
@@ -376,22 +397,14 @@ impl Reference {
     pub fn audit_owner(&self, height: u64, actual: &AccountInfo) -> Result<AuditedOwner, RpcError> {
         self.run_check("an account's owner", || {
             let (account, wallet, asset) = (actual.id.0, actual.wallet.0, actual.asset.0);
-            let hash = self.hasher.hash_one((wallet, asset, actual.balance, actual.held, actual.is_frozen));
+            let expected =
+                self.find_account(height, account)?.map(|record| list_account_fields(account, &record));
             ensure_correct!(
-                self.find_account_hash(height, account)? == Some(hash as u32),
+                expected == Some((account, wallet, asset, actual.balance, actual.held, actual.is_frozen)),
                 "account {account} at height {height} is {actual:?}, expected the auditor's record"
             );
             Ok(AuditedOwner { account, wallet, asset })
         })
-    }
-
-    fn find_account_hash(&self, height: u64, id: u32) -> CheckResult<Option<u32>> {
-        let write_height = &self.write_heights[id as usize % WRITE_HEIGHT_COUNT];
-        let find_in_block = |block: &AuditedBlock| {
-            (block.head.height <= write_height.load(Ordering::Relaxed)).then_some(())?;
-            Some(Some(hash_account(&self.hasher, &find_written(block, Table::Accounts, id)?)))
-        };
-        self.find_value(height, find_in_block, |base| base.account_hashes.get(id as usize).copied())
     }
 
     /// Checks that `actual` lists exactly the accounts of `wallet` at `height`, by ascending asset.
@@ -401,26 +414,21 @@ impl Reference {
         wallet: u32,
         actual: &[AccountInfo],
     ) -> Result<(), RpcError> {
-        actual.iter().try_for_each(|account| self.check_account(height, account.id.0, Some(account)))?;
-        self.run_check("a wallet's list of accounts", || {
-            let blocks = self.blocks.lock().clone();
-            let read_counts = |base: &Base| {
-                (
-                    base.account_hashes.len(),
-                    base.account_counts.get(wallet as usize).map_or(0, |count| *count as usize),
-                )
-            };
-            let (mut next_id, mut expected) = self.find_value(height, |_| None, read_counts)?;
-            for block in blocks.iter().take_while(|block| block.head.height <= height) {
-                for owner in iter_new_owners(block, next_id) {
-                    (next_id, expected) = (next_id + 1, expected + usize::from(owner == wallet));
-                }
+        let expected = self.run_check("a balance", || {
+            let record = self.find_record(height, wallet, |base| &base.wallets)?;
+            let (mut accounts, mut id) = (Vec::new(), record.map_or(NONE, |record| record.last_account));
+            while id != NONE {
+                let account = require_known(self.find_account(height, id)?)?;
+                accounts.push(Some(list_account_fields(id, &account)));
+                id = account.previous_account;
             }
+            accounts.sort_unstable_by_key(|account| account.map(|(_, _, asset, ..)| asset));
+            Ok(accounts)
+        })?;
+        self.run_check("a wallet's list of accounts", || {
             ensure_correct!(
-                actual.len() == expected
-                    && actual.iter().all(|account| account.wallet.0 == wallet)
-                    && actual.is_sorted_by(|left, right| left.asset < right.asset),
-                "wallet {wallet} at height {height} has accounts {actual:?}, expected {expected} of its own"
+                actual.iter().map(parse_served_account).eq(expected.iter().copied()),
+                "wallet {wallet} at height {height} has accounts {actual:?}, expected {expected:?}"
             );
             Ok(())
         })

@@ -137,11 +137,26 @@ fn targets_include_the_seats_that_an_atomic_batch_changes_without_an_order_event
     assert!(seat_count > 0, "the vectors have no such batch");
 }
 
+struct EmptySource;
+
+impl crate::RecordSource for EmptySource {
+    fn read_wallets(&self, _: u32, _: &mut [u8]) -> u64 {
+        0
+    }
+
+    fn read_accounts(&self, _: u32, _: &mut [u8]) -> u64 {
+        0
+    }
+}
+
 #[test]
 fn tables_are_copied_only_for_a_sampled_feed() {
     replay_vectors(|auditor, _, _| {
         for is_sampled in [false, true] {
-            let feed = Feed::from_reference(Reference::new(auditor, Box::new(drop)), is_sampled);
+            let feed = Feed::from_reference(
+                Reference::new(auditor, Box::new(EmptySource), Box::new(drop)),
+                is_sampled,
+            );
             let sample = feed.sample_state(auditor);
             assert_eq!([sample.tables.is_some(), sample.holds.is_some()], [is_sampled; 2]);
             assert!(sample.tables.is_none_or(|tables| !tables.contains_key(&Table::Holds)));

@@ -221,7 +221,7 @@ impl Startup<'_> {
             mempool,
             metrics: metrics.clone(),
             feed: mesa_node::feed::BlockFeed::start(store, directory, supervisor)?,
-            served_check: ServedCheck::new(settings, &execution.guard)?,
+            served_check: ServedCheck::new(settings, &execution.guard, store)?,
             execution,
             min_free_disk_bytes: config.tuning.min_free_disk_bytes,
             health: Arc::new(Health::new(core.get_status())),

@@ -1,5 +1,7 @@
 //! Damage to the history of each validator in turn, with no client reading it meanwhile, and deleted or foreign files.
 
+mod second_volume;
+
 use std::path::Path;
 use std::time::{Duration, Instant};
 

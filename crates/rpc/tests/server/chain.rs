@@ -239,13 +239,16 @@ impl TestChain {
         let auditor = Auditor::load_snapshot_file(&snapshot_path).unwrap();
         let mismatches = Arc::<Mutex<Vec<_>>>::default();
         let reported = mismatches.clone();
-        let reference = Reference::new(&auditor, Box::new(move |mismatch| reported.lock().push(mismatch)));
         let store_config =
             StoreConfig { block_time_rule: mesa_storage::BlockTimeRule::new(&genesis), ..store_config };
         let hooks = StoreHooks { verify_snapshot: Box::new(|_| Ok(())), handle_event: Box::new(drop) };
+        let store =
+            ChainStore::open(&directory, log.get_reader(), snapshot, None, store_config, hooks).unwrap();
+        let source = Box::new(mesa_rpc::StoreRecords(store.clone()));
+        let reference =
+            Reference::new(&auditor, source, Box::new(move |mismatch| reported.lock().push(mismatch)));
         Arc::new(Self {
-            store: ChainStore::open(&directory, log.get_reader(), snapshot, None, store_config, hooks)
-                .unwrap(),
+            store,
             committee: Committee::new(&genesis).unwrap(),
             genesis,
             chain_id,

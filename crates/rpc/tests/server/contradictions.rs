@@ -101,7 +101,8 @@ async fn wrong_balance_in_the_store_is_refused_at_every_age() {
         |block| Arc::make_mut(&mut block.delta).accounts.0.last_mut().unwrap().1.balance &= 0xFFFF,
     ];
     for fault in faults {
-        let fixture = Fixture::start().await;
+        let fixture =
+            Fixture::start_on(TestChain::with_load_fault("test", 12, 0, |_| {}), build_config()).await;
         fixture.chain.controls.lock().store_fault = Some(fault);
         fixture.chain.confirm_block(&[fixture.sign_transfer(1, 0, 5)]);
         fixture.chain.controls.lock().store_fault = None;
@@ -116,7 +117,13 @@ async fn wrong_balance_in_the_store_is_refused_at_every_age() {
             assert_refused(&fixture, "getWallet", json!({ "wallet": 3, "commitment": commitment })).await;
             let response =
                 fixture.call_json("getBalance", json!({ "account": 3, "commitment": commitment })).await;
-            assert_eq!(response["result"]["value"]["balance"], "999999995");
+            // Account 3 shares the sum of the wrong record, and account 17 does not.
+            let is_refused = response["error"]["data"]["name"] == "internal_error";
+            assert!(is_refused || response["result"]["value"]["balance"] == "999999995", "{response}");
+            fixture.chain.mismatches.lock().clear();
+            let response =
+                fixture.call_json("getBalance", json!({ "account": 17, "commitment": commitment })).await;
+            assert_eq!(response["result"]["value"]["balance"], "1000000000");
             fixture.confirm_empty_blocks(4);
         }
         let batch = [fixture.sign_transfer(1, 1, 5)];
@@ -137,11 +144,12 @@ async fn records_that_the_store_loaded_wrongly_are_refused() {
     assert_refused(&fixture, "getBalance", json!({ "account": 2 })).await;
     assert_refused(&fixture, "getNonces", json!({ "wallets": [1, 2] })).await;
     assert_refused(&fixture, "getOrders", json!({ "market": 0, "wallet": 1 })).await;
-    let statuses =
-        fixture.submit_and_wait(&[fixture.sign_transfer(2, 0, 5)], Commitment::Confirmed, 60_000).await;
-    assert!(
-        matches!(&statuses[..], [TransactionStatus::Refused { error }] if error.get_name().is_retryable())
-    );
+    assert_submission_refused(&fixture, &[fixture.sign_transfer(2, 0, 5)]).await;
+}
+
+async fn assert_submission_refused(fixture: &Fixture, batch: &[Vec<u8>]) {
+    let params = json!({ "transactions": encode_all(batch), "commitment": "confirmed" });
+    assert_refused(fixture, "submitAndWait", params).await;
 }
 
 #[tokio::test]
@@ -151,9 +159,9 @@ async fn executed_payment_is_not_open_when_the_store_loses_its_nonce() {
     fixture.chain.controls.lock().store_fault =
         Some(|block| Arc::make_mut(&mut block.delta).wallets.0.clear());
     fixture.chain.confirm_block(&batch);
-    fixture.confirm_empty_blocks(10);
-    let response =
-        fixture.call_json("lookUpTransaction", json!({ "key": fixture.compute_key(&batch[0]) })).await;
+    fixture.confirm_empty_blocks(3);
+    let params = json!({ "key": fixture.compute_key(&batch[0]) });
+    let response = fixture.call_json("lookUpTransaction", params.clone()).await;
     assert_eq!(response["result"]["value"]["status"], "executed");
     for statuses in [
         fixture.submit_transactions(&batch).await,
@@ -162,6 +170,11 @@ async fn executed_payment_is_not_open_when_the_store_loses_its_nonce() {
         assert!(matches!(statuses[..], [TransactionStatus::Executed(_)]), "{statuses:?}");
     }
     assert_refused(&fixture, "getTransactionByNonce", json!({ "wallet": 1, "nonce": 0 })).await;
+    // The auditor's block is no longer retained, and its sum shows that the store's nonce is wrong.
+    fixture.confirm_empty_blocks(10);
+    assert_refused(&fixture, "lookUpTransaction", params).await;
+    assert_submission_refused(&fixture, &batch).await;
+    assert_refused(&fixture, "submitTransactions", json!({ "transactions": encode_all(&batch) })).await;
 }
 
 /// Gives the second entry the receipt of the first.
@@ -399,6 +412,7 @@ async fn wallet_without_one_of_its_accounts_is_refused() {
     });
     let fixture = Fixture::start_on(chain, build_config()).await;
     assert_refused(&fixture, "getWallet", json!({ "wallet": 2 })).await;
+    let fixture = Fixture::start().await;
     let instructions = [
         Instruction::OpenWallet { key: derive_key(4).get_public_key() },
         Instruction::OpenAccount { wallet: WalletId(4), asset: AssetId(1) },

@@ -305,7 +305,8 @@ async fn null_lookup_after_a_restart_is_compared_with_the_earlier_ids() {
     let (chain, batch) = (&fixture.chain, [fixture.sign_transfer(1, 7, 5), fixture.sign_transfer(2, 0, 5)]);
     chain.confirm_block(&batch);
     let [rejected_id, executed_id] = batch.map(|bytes| fixture.compute_key(&bytes).id);
-    let reference = mesa_served_check::Reference::new(&chain.auditor.lock(), Box::new(drop));
+    let source = Box::new(mesa_rpc::StoreRecords(chain.store.clone()));
+    let reference = mesa_served_check::Reference::new(&chain.auditor.lock(), source, Box::new(drop));
     let (genesis, store) = (chain.genesis.clone(), chain.store.clone());
     chain.servers.lock()[0] =
         mesa_rpc::RpcServer::new(build_config(), genesis, store, chain.clone(), reference.clone(), None);

@@ -97,7 +97,8 @@ async fn first_null_lookup_loads_the_stored_ids_on_no_read_thread() {
     let (fixture, objects) = build_pruned_chain(&directory).await;
     let (chain, local_payment) = (&fixture.chain, fixture.sign_transfer(2, 0, 1));
     chain.confirm_block(std::slice::from_ref(&local_payment));
-    let reference = Reference::new(&chain.auditor.lock(), Box::new(drop));
+    let source = Box::new(mesa_rpc::StoreRecords(chain.store.clone()));
+    let reference = Reference::new(&chain.auditor.lock(), source, Box::new(drop));
     let (genesis, store) = (chain.genesis.clone(), chain.store.clone());
     chain.servers.lock()[0] =
         RpcServer::new(build_config(), genesis, store, chain.clone(), reference.clone(), None);

@@ -127,7 +127,9 @@ impl TestChain {
         auditor.set_genesis(&mesa_auditor::GenesisValidators::parse_json(&genesis_json).unwrap());
         let (has_refused, is_stopping) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicBool::new(false)));
         let flag = has_refused.clone();
-        let reference = Reference::new(&auditor, Box::new(move |_| flag.store(true, Ordering::Relaxed)));
+        let source = Box::new(mesa_rpc::StoreRecords(store.clone()));
+        let reference =
+            Reference::new(&auditor, source, Box::new(move |_| flag.store(true, Ordering::Relaxed)));
         let feed = Feed::from_reference(reference.clone(), true);
         let server = RpcServer::new(config, genesis.clone(), store, node.clone(), reference, None);
         let random = StdRng::seed_from_u64(1);
