@@ -147,7 +147,7 @@ async fn records_that_the_store_loaded_wrongly_are_refused() {
     assert_submission_refused(&fixture, &[fixture.sign_transfer(2, 0, 5)]).await;
 }
 
-async fn assert_submission_refused(fixture: &Fixture, batch: &[Vec<u8>]) {
+async fn assert_submission_refused(fixture: &Fixture, batch: &[bytes::Bytes]) {
     let params = json!({ "transactions": encode_all(batch), "commitment": "confirmed" });
     assert_refused(fixture, "submitAndWait", params).await;
 }
@@ -174,7 +174,7 @@ async fn executed_payment_is_not_open_when_the_store_loses_its_nonce() {
     fixture.confirm_empty_blocks(10);
     assert_refused(&fixture, "lookUpTransaction", params).await;
     assert_submission_refused(&fixture, &batch).await;
-    assert_refused(&fixture, "submitTransactions", json!({ "transactions": encode_all(&batch) })).await;
+    assert_refused(&fixture, "submit", json!({ "transactions": encode_all(&batch) })).await;
 }
 
 /// Gives the second entry the receipt of the first.

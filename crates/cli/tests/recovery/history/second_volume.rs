@@ -3,7 +3,7 @@
 use std::fs;
 
 use mesa_client::Connection;
-use mesa_client::api::methods::GetGenesisBalance;
+use mesa_client::api::methods::{GetGenesisBalance, GetTransaction};
 use mesa_client::api::{ErrorCode, ReadOptions};
 use mesa_testnet::{LocalCluster, TestNetwork};
 use mesa_types::AccountId;
@@ -52,7 +52,12 @@ fn validator_runs_on_two_volumes_without_the_genesis_file_and_survives_the_loss_
     super::assert_exits(&mut network.cluster, 3, "mount that volume");
     ["log", "history"].iter().for_each(|name| fs::remove_file(config.data_directory.join(name)).unwrap());
     network.cluster.restart_validator(3).unwrap();
-    network.assert_has_payments(3);
+    let (address, id) = (network.cluster.get_rpc_address(3), network.payments.last().unwrap().0);
+    let find_payment = async || {
+        let connection = Connection::connect(&address).await.ok()?;
+        connection.read(&GetTransaction { id }, ReadOptions::CONFIRMED).await.ok()?.value
+    };
+    network.cluster.wait_until_status(3, |_| network.runtime.block_on(find_payment()).is_some()).unwrap();
     network.assert_votes(3);
     assert!(block_path.join("log").read_dir().unwrap().next().is_some());
 }
