@@ -4,7 +4,8 @@
 use mesa_types::batch::BatchEvent;
 use mesa_types::receipt::{BalanceChange, HoldCloseReason, OrderChange};
 use mesa_types::{
-    AccountId, AssetId, Code, Event, MarketId, ReceiptView, Side, Slot, TransactionId, WalletId,
+    AccountId, AssetId, Code, Event, MarketId, PaymentId, Reason, ReceiptView, Side, Slot, TermsHash,
+    TransactionId, WalletId,
 };
 
 use crate::encoding::Decimal;
@@ -108,6 +109,41 @@ define_unions! {
             expiry_slot: Slot,
         },
         MarketStatusSet { market: MarketId, is_cancel_only: bool },
+        TimedHoldPlaced {
+            from: AccountId,
+            to: AccountId,
+            hold_id: u64,
+            #[serde(with = "Decimal")]
+            amount: u64,
+            deadline_ms: u64,
+        },
+        /// A timed hold's values after an extension or a partial capture.
+        TimedHoldChanged {
+            from: AccountId,
+            to: AccountId,
+            hold_id: u64,
+            #[serde(with = "Decimal")]
+            amount: u64,
+            deadline_ms: u64,
+        },
+        AcceptanceRequested { from: AccountId, to: AccountId, hold_id: u64, terms_hash: TermsHash },
+        HoldRejected { from: AccountId, to: AccountId, hold_id: u64, reason: Reason },
+        AcceptanceSet { wallet: WalletId, requires_acceptance: bool },
+        GuardiansChanged { wallet: WalletId, guardian: WalletId, is_added: bool },
+        PaymentRecorded { wallet: WalletId, index: u64, payment_id: PaymentId, terms_hash: TermsHash, code: Code },
+        /// The earlier record of a repeated payment id.
+        PaymentRepeated { wallet: WalletId, index: u64, height: u64, code: Code },
+        /// A payment log's values after a reservation or a release.
+        PaymentLogResized {
+            wallet: WalletId,
+            page_count: u32,
+            first_index: u64,
+            #[serde(with = "Decimal")]
+            deposit: u64,
+        },
+        CapacitySet { number: u32 },
+        RegistrarSet { wallet: WalletId, is_registrar: bool },
+        OpeningRestricted { is_opening_restricted: bool },
         /// An event of a later rules version. [`crate::TransactionRecord::original`] has its name and fields.
         #[serde(other)]
         #[schemars(skip)]
@@ -282,6 +318,38 @@ impl From<Event> for EventInfo {
             Event::HoldChanged { from, to, hold_id, amount, expiry_slot } => {
                 Self::HoldChanged { from, to, hold_id, amount, expiry_slot }
             }
+            Event::TimedHoldPlaced { from, to, hold_id, amount, deadline_ms } => {
+                Self::TimedHoldPlaced { from, to, hold_id, amount, deadline_ms }
+            }
+            Event::TimedHoldChanged { from, to, hold_id, amount, deadline_ms } => {
+                Self::TimedHoldChanged { from, to, hold_id, amount, deadline_ms }
+            }
+            Event::AcceptanceRequested { from, to, hold_id, terms_hash } => {
+                Self::AcceptanceRequested { from, to, hold_id, terms_hash }
+            }
+            Event::HoldRejected { from, to, hold_id, reason } => {
+                Self::HoldRejected { from, to, hold_id, reason }
+            }
+            Event::AcceptanceSet { wallet, requires_acceptance } => {
+                Self::AcceptanceSet { wallet, requires_acceptance }
+            }
+            Event::GuardiansChanged { wallet, guardian, is_added } => {
+                Self::GuardiansChanged { wallet, guardian, is_added }
+            }
+            Event::PaymentRecorded { wallet, index, payment_id, terms_hash, code } => {
+                Self::PaymentRecorded { wallet, index, payment_id, terms_hash, code }
+            }
+            Event::PaymentRepeated { wallet, index, height, code } => {
+                Self::PaymentRepeated { wallet, index, height, code }
+            }
+            Event::PaymentLogResized { wallet, page_count, first_index, deposit } => {
+                Self::PaymentLogResized { wallet, page_count, first_index, deposit }
+            }
+            Event::CapacitySet { number } => Self::CapacitySet { number },
+            Event::RegistrarSet { wallet, is_registrar } => Self::RegistrarSet { wallet, is_registrar },
+            Event::OpeningRestricted { is_opening_restricted } => {
+                Self::OpeningRestricted { is_opening_restricted }
+            }
             Event::MarketStatusSet { market, is_cancel_only } => {
                 Self::MarketStatusSet { market, is_cancel_only }
             }
@@ -300,6 +368,10 @@ pub fn list_event_accounts(event: &EventInfo) -> impl Iterator<Item = AccountId>
         }
         EventInfo::HoldPlaced { from, to, .. }
         | EventInfo::HoldChanged { from, to, .. }
+        | EventInfo::TimedHoldPlaced { from, to, .. }
+        | EventInfo::TimedHoldChanged { from, to, .. }
+        | EventInfo::AcceptanceRequested { from, to, .. }
+        | EventInfo::HoldRejected { from, to, .. }
         | EventInfo::HoldClosed { from, to, .. } => [Some(from), Some(to)],
         _ => [None, None],
     };

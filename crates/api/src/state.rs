@@ -2,7 +2,9 @@
 #![allow(missing_docs, reason = "the specification defines each field under the same name")]
 
 use mesa_types::state::{Account, Asset, Hold, Market, Order, Policy, Seat};
-use mesa_types::{AccountId, AssetId, ChainId, FIRST_TRADE_NONCE, MarketId, PublicKey, Side, Slot, WalletId};
+use mesa_types::{
+    AccountId, AssetId, ChainId, Expiry, FIRST_TRADE_NONCE, MarketId, PublicKey, Side, Slot, WalletId,
+};
 
 use crate::encoding::{Decimal, decode_symbol};
 
@@ -122,8 +124,11 @@ define_objects! {
         #[serde(with = "Decimal")]
         pub quantity: u64,
         pub sequence: u64,
-        /// The last slot in which it can be filled, or null if it does not expire.
+        /// The last slot in which it can be filled, or null if it has none.
         pub expiry_slot: Option<Slot>,
+        /// The block time from which a timed order cannot be filled.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub deadline_ms: Option<u64>,
     }
 
     /// A wallet's deposit and resting orders in one market.
@@ -137,6 +142,9 @@ define_objects! {
         #[serde(with = "Decimal")]
         pub quote_locked: u64,
         pub cancel_at_slot: Option<Slot>,
+        /// The block time of a timed cancel.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub cancel_at_ms: Option<u64>,
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         pub is_base_frozen: bool,
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -153,7 +161,11 @@ define_objects! {
         pub hold_id: u64,
         #[serde(with = "Decimal")]
         pub amount: u64,
+        /// It is 2^53 - 1 in a timed hold, which no slot ends.
         pub expiry_slot: Slot,
+        /// The block time from which a timed hold cannot be captured.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub deadline_ms: Option<u64>,
     }
 
     /// Part of a list.
@@ -258,22 +270,24 @@ impl From<&Order> for OrderInfo {
             price,
             quantity,
             sequence,
-            expiry_slot: record.get_expiry_slot(),
+            expiry_slot: record.get_expiry().and_then(Expiry::get_slot),
+            deadline_ms: record.get_expiry().and_then(Expiry::get_deadline_ms),
         }
     }
 }
 
 impl SeatInfo {
     pub fn new(record: &Seat, orders: Vec<OrderInfo>) -> Self {
-        let Seat { base_free, base_locked, quote_free, quote_locked, cancel_at_slot, .. } = *record;
-        let cancel_at_slot = (cancel_at_slot.0 != 0).then_some(cancel_at_slot);
+        let Seat { base_free, base_locked, quote_free, quote_locked, .. } = *record;
+        let cancel = record.get_scheduled_cancel();
         let (is_base_frozen, is_quote_frozen) = (record.is_base_frozen != 0, record.is_quote_frozen != 0);
         Self {
             base_free,
             base_locked,
             quote_free,
             quote_locked,
-            cancel_at_slot,
+            cancel_at_slot: cancel.and_then(Expiry::get_slot),
+            cancel_at_ms: cancel.and_then(Expiry::get_deadline_ms),
             is_base_frozen,
             is_quote_frozen,
             orders,
@@ -282,7 +296,11 @@ impl SeatInfo {
 }
 
 impl From<&Hold> for HoldInfo {
-    fn from(&Hold { from, to, hold_id, amount, expiry_slot }: &Hold) -> Self {
-        Self { from, to, hold_id, amount, expiry_slot }
+    fn from(record: &Hold) -> Self {
+        const MAX_EXACT_JSON_SLOT: Slot = Slot((1 << 53) - 1);
+        let (Hold { hold_id, amount, .. }, expiry) = (*record, record.get_expiry());
+        let (expiry_slot, deadline_ms) =
+            (expiry.get_slot().unwrap_or(MAX_EXACT_JSON_SLOT), expiry.get_deadline_ms());
+        Self { from: record.get_from(), to: record.get_to(), hold_id, amount, expiry_slot, deadline_ms }
     }
 }

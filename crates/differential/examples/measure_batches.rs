@@ -68,13 +68,13 @@ fn measure_hold_bytes() -> u64 {
     let chains = [0, WALLET_COUNT].map(|hold_count| {
         Chain::new(WALLET_COUNT, |tables| {
             for from in (0..hold_count).map(|wallet| get_account(wallet, 1)) {
-                tables.holds.push(Hold {
+                tables.holds.push(Hold::new(
                     from,
-                    to: get_account(0, 1),
-                    hold_id: 0,
-                    amount: 1,
-                    expiry_slot: Slot(9),
-                });
+                    get_account(0, 1),
+                    0,
+                    1,
+                    mesa_types::Expiry::Slot(Slot(9)),
+                ));
                 tables.accounts[from.to_index()].held = 1;
             }
         })

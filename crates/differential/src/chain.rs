@@ -8,9 +8,10 @@ use mesa_types::block::MAX_SUPPORTED_RULES_VERSION;
 use mesa_types::state::{Account, Asset, Global, Market, MarketTables, StateTables, Wallet};
 use mesa_types::transaction::Authorization;
 use mesa_types::{
-    AccountId, AssetId, Block, BlockHeader, BlockId, BlockResult, ChainId, ChangeApproval, Envelope,
-    ExecutedBlock, GenesisValidators, Hash, Instruction, Member, PayloadBuilder, PublicKey, ShortList,
-    Signature, SigningDomain, Slot, TransactionBody, ValidatorChange, ValidatorId, ValidatorInfo, WalletId,
+    AccountId, AssetId, Block, BlockClock, BlockHeader, BlockId, BlockResult, ChainId, ChangeApproval,
+    Envelope, ExecutedBlock, GenesisValidators, Hash, Instruction, Member, PayloadBuilder, PublicKey,
+    ShortList, Signature, SigningDomain, Slot, TransactionBody, ValidatorChange, ValidatorId, ValidatorInfo,
+    WalletId,
 };
 
 /// The id of every test chain.
@@ -100,6 +101,8 @@ pub struct Chain {
     pub slot: Slot,
     /// The tip's height.
     pub height: u64,
+    /// The timestamp of the blocks that [`Self::build_block`] builds.
+    pub time_ms: u64,
     /// The rules version of the blocks that [`Self::build_block`] builds.
     pub rules_version: u8,
 }
@@ -161,8 +164,14 @@ impl Chain {
             result,
             slot: Slot::GENESIS,
             height: 0,
+            time_ms: 0,
             rules_version: MAX_SUPPORTED_RULES_VERSION,
         }
+    }
+
+    /// Returns the tip's slot, with [`Self::time_ms`].
+    pub fn get_clock(&self) -> BlockClock {
+        BlockClock { slot: self.slot, time_ms: self.time_ms }
     }
 
     /// Loads the state into the primary's tables from the packed form, as a validator does.
@@ -240,7 +249,7 @@ impl Chain {
             height: self.height + 1,
             parent_id: self.result.block_id,
             confirmed_id: self.result.block_id,
-            timestamp_ms: 0,
+            timestamp_ms: self.time_ms,
             payload_hash: Hash::digest(&[&payload]),
         };
         Block::new(&CHAIN_ID, header, payload).expect("the entries fit in one block")

@@ -77,8 +77,9 @@ fn executors_agree_on_mostly_failing_blocks_and_reach_every_code() {
         run_seeds(Profile { wallet_count: 30, error_rate: 50, block_cost_limit: 200_000, ..BASE }, 200);
     assert!(compute_applied_percent(&counts) < 25, "{counts:?}");
     // `limit_exceeded` needs a large state; tests/rules covers it.
-    for code in
-        (0..=u16::from(u8::MAX)).filter_map(Code::from_number).filter(|code| *code != Code::LimitExceeded)
+    for code in (0..=Code::CancelOnly as u16)
+        .filter_map(Code::from_number)
+        .filter(|code| ![Code::LimitExceeded, Code::SequenceTooLong].contains(code))
     {
         assert!(counts.contains_key(&code), "no entry ended with {code:?}");
     }

@@ -72,7 +72,13 @@ fn replay_vectors(rules_version: u8, json: &str) -> Vec<Code> {
     let last_code = match rules_version {
         ..3 => Code::SeatSuspended as u16,
         3 | 4 => Code::ChangePending as u16,
+        5 => Code::CancelOnly as u16,
         _ => 255,
     };
-    (0..=last_code).filter_map(Code::from_number).filter(|code| !codes.contains(code)).collect()
+    let is_defined = |code: &Code| *code != Code::SequenceTooLong || rules_version >= 7;
+    (0..=last_code)
+        .filter_map(Code::from_number)
+        .filter(is_defined)
+        .filter(|code| !codes.contains(code))
+        .collect()
 }

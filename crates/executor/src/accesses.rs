@@ -2,7 +2,7 @@
 //! undo and the conflicts, without a hash table.
 
 use mesa_ledger::{Entry, WriteSet};
-use mesa_types::{Instruction, Resource};
+use mesa_types::{Instruction, Resource, WalletId};
 
 use crate::sort::sort_by_record;
 
@@ -14,7 +14,7 @@ pub(crate) struct RecordAccess {
     pub(crate) entry_index: u32,
 }
 
-/// A kind of resource. The holds and the registry count as tables of one record.
+/// A kind of resource. The holds, the vacancies of the temporary sequences and the registry count as tables of one record.
 #[derive(Clone, Copy)]
 pub(crate) enum TableKind {
     Wallets,
@@ -22,6 +22,7 @@ pub(crate) enum TableKind {
     Assets,
     Markets,
     Holds,
+    SequenceVacancies,
     Registry,
 }
 
@@ -34,6 +35,10 @@ pub(crate) struct AccessList {
     pub(crate) durations_ns: Vec<u32>,
     /// The index of a `freeze_wallet`, which accesses every market. The registry puts the others in its task.
     freeze_entry_index: Option<u32>,
+    /// The wallets whose conditions of acceptance an entry can change. Any credit to them depends on that entry.
+    pub(crate) policy_wallets: Vec<WalletId>,
+    /// Whether an entry can change the number of seats that a market may have.
+    pub(crate) can_change_seat_limit: bool,
 }
 
 impl AccessList {
@@ -44,10 +49,22 @@ impl AccessList {
         for (entry_index, entry) in (0..).zip(entries) {
             list.durations_ns.push(estimate_duration_ns(entry));
             let Some(transaction) = entry.as_transaction() else { continue };
-            if let Instruction::FreezeWallet { .. } = transaction.body.instruction
-                && transaction.body.declares_required_resources()
-            {
-                list.freeze_entry_index = Some(entry_index);
+            let body = &transaction.body;
+            match body.instruction {
+                Instruction::FreezeWallet { .. } if body.declares_required_resources() => {
+                    list.freeze_entry_index = Some(entry_index)
+                }
+                Instruction::SetAcceptance { .. } | Instruction::SetGuardians { .. } => {
+                    list.policy_wallets.push(body.envelope.wallet)
+                }
+                Instruction::CreateMarket { .. } | Instruction::ApproveCapacity(_) => {
+                    list.can_change_seat_limit = true
+                }
+                _ => {}
+            }
+            if body.opens_sequence() {
+                list.by_table[TableKind::SequenceVacancies as usize]
+                    .push(RecordAccess { record_index: 0, entry_index });
             }
             transaction.visit_accesses(|resource, _| {
                 let (table, record_index) = match resource {
@@ -94,8 +111,12 @@ impl AccessList {
         if let Some(entry_index) = freeze_entry_index {
             add_to_each_record(&mut by_table[TableKind::Markets as usize], entry_index);
         }
+        let mut policy_wallets = Vec::from_iter(lists.iter().flat_map(|list| &list.policy_wallets).copied());
+        policy_wallets.sort_unstable();
         Self {
             by_table,
+            policy_wallets,
+            can_change_seat_limit: lists.iter().any(|list| list.can_change_seat_limit),
             freeze_entry_index,
             durations_ns: Vec::from_iter(lists.iter().map(|list| &list.durations_ns[..])).concat(),
         }
@@ -137,6 +158,7 @@ fn add_to_each_record(accesses: &mut Vec<RecordAccess>, entry_index: u32) {
 fn estimate_duration_ns(entry: &Entry) -> u32 {
     let Some(transaction) = entry.as_transaction() else { return 20 };
     estimate_instruction_ns(&transaction.body.instruction)
+        + 200 * transaction.body.get_identity().count_ids() as u32
 }
 
 fn estimate_instruction_ns(instruction: &Instruction) -> u32 {
@@ -146,11 +168,15 @@ fn estimate_instruction_ns(instruction: &Instruction) -> u32 {
         Instruction::Settle { legs, .. } => 100 + 60 * legs.len() as u32,
         Instruction::PlaceOrder { .. }
         | Instruction::PlaceExpiringOrder { .. }
+        | Instruction::PlaceTimedOrder { .. }
         | Instruction::ReduceOrder { .. }
         | Instruction::FreezeSeat { .. }
         | Instruction::CancelOrder { .. } => 600,
         Instruction::FreezeWallet { .. } => 2_000,
-        Instruction::ApproveChange(_) => 60_000,
+        Instruction::ApproveChange(_) | Instruction::ApproveCapacity(_) => 60_000,
+        Instruction::ReservePaymentLog { max_step, .. } | Instruction::ReleasePaymentLog { max_step, .. } => {
+            500 + 400 * u32::from(*max_step)
+        }
         Instruction::ReplaceQuotes { quotes, .. } => 300 + 450 * quotes.len() as u32,
         Instruction::Noop
         | Instruction::Transfer { .. }
@@ -177,6 +203,17 @@ fn estimate_instruction_ns(instruction: &Instruction) -> u32 {
         | Instruction::CreateFreezableAsset { .. }
         | Instruction::FreezeAccount { .. }
         | Instruction::SetGuardians { .. }
+        | Instruction::PlaceTimedHold { .. }
+        | Instruction::ExtendTimedHold { .. }
+        | Instruction::ScheduleTimedCancel { .. }
+        | Instruction::RequestAcceptance { .. }
+        | Instruction::AcceptHold { .. }
+        | Instruction::RejectHold { .. }
+        | Instruction::SetAcceptance { .. }
+        | Instruction::CancelPayments
+        | Instruction::ImportPayments { .. }
+        | Instruction::SetRegistrar { .. }
+        | Instruction::RestrictOpening { .. }
         | Instruction::RecoverWallet { .. } => 150,
     }
 }

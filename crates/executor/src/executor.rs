@@ -5,8 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use mesa_ledger::{ExecutionOutput, State, compute_receipts_hash, prefetch_following_bytes};
-use mesa_types::block::LATEST_RULES_VERSION;
-use mesa_types::{BlockId, BlockResult, ExecutedBlock};
+use mesa_types::{BlockId, BlockResult, ExecutedBlock, RuleSet};
 
 use crate::masked_states::MaskedStates;
 use crate::prepare::PreparedBlock;
@@ -76,7 +75,7 @@ impl Executor {
     /// Executes a child of the tip. If `is_serial`, the block's schedule is ignored.
     ///
     /// # Panics
-    /// If the block's rules version is above [`LATEST_RULES_VERSION`].
+    /// If the block's rules version is above [`RuleSet::MAX_VERSION`].
     pub fn execute_block(
         &mut self,
         prepared: &PreparedBlock,
@@ -86,8 +85,9 @@ impl Executor {
         assert_eq!(block.get_header().parent_id, parent.block_id, "the block's parent must be the tip");
         let rules_version = block.get_header().rules_version;
         assert!(
-            rules_version <= LATEST_RULES_VERSION,
-            "rules_version is {rules_version}, expected at most {LATEST_RULES_VERSION}"
+            rules_version <= RuleSet::MAX_VERSION,
+            "rules_version is {rules_version}, expected at most {}",
+            RuleSet::MAX_VERSION
         );
         let start_time = Instant::now();
         let schedule = prepared.schedule.as_ref().filter(|_| !is_serial);

@@ -4,6 +4,7 @@
 //! block order, so tasks need no synchronization.
 
 use mesa_ledger::{State, WriteSet};
+use mesa_types::AccountId;
 use serde::{Deserialize, Serialize};
 
 use crate::accesses::{AccessList, TableKind};
@@ -119,7 +120,7 @@ impl Schedule {
     }
 
     /// Returns the tasks for `state`. The registry's task is exclusive, and so is every task that accesses a record
-    /// that the block may append.
+    /// that the block may append, or that can read a policy or a limit that the block may change.
     pub(crate) fn split_phases(&self, state: &State) -> Phases<'_> {
         let mut is_exclusive = vec![false; self.tasks.len()];
         if !self.accesses.get_accesses(TableKind::Registry).is_empty() {
@@ -128,12 +129,24 @@ impl Schedule {
                 (TableKind::Wallets, lengths.wallet_count),
                 (TableKind::Accounts, lengths.account_count),
                 (TableKind::Assets, lengths.asset_count),
-                (TableKind::Markets, lengths.market_count),
+                (
+                    TableKind::Markets,
+                    if self.accesses.can_change_seat_limit { 0 } else { lengths.market_count },
+                ),
                 (TableKind::Registry, 0),
             ] {
                 let accesses = self.accesses.get_accesses(table).iter().rev();
                 for access in accesses.take_while(|access| access.record_index >= length) {
                     is_exclusive[self.task_by_entry[access.entry_index as usize] as usize] = true;
+                }
+            }
+            let policy_wallets = &self.accesses.policy_wallets;
+            if !policy_wallets.is_empty() {
+                for access in self.accesses.get_accesses(TableKind::Accounts) {
+                    let owner = state.find_owner(AccountId(access.record_index));
+                    if owner.is_some_and(|wallet| policy_wallets.binary_search(&wallet).is_ok()) {
+                        is_exclusive[self.task_by_entry[access.entry_index as usize] as usize] = true;
+                    }
                 }
             }
         }

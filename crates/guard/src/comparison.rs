@@ -6,7 +6,7 @@ use bytemuck::Pod;
 use mesa_auditor::{BlockResult, Settings, Table, TableChanges};
 use mesa_types::state::{Market, TableDelta};
 use mesa_types::validator_set::wrap_assets_root;
-use mesa_types::{ExecutedBlock, Hash, ScheduledSet, StateDelta};
+use mesa_types::{ExecutedBlock, Hash, ScheduledSet, StateDelta, TableId};
 
 /// What the auditor computed for one block.
 pub(crate) struct Audit {
@@ -85,7 +85,11 @@ fn compare_delta(delta: &StateDelta, audit: &Audit) -> Result<(), String> {
     let mut tables = UncomparedTables(audit.result.iter_changes().collect());
     macro_rules! compare_global_tables {
         ($(($variant:ident, $field:ident, $record:ty, $snapshot_version:literal))*) => {
-            $(tables.compare_table(Table::$variant, &delta.$field)?;)*
+            $(match (to_auditor_table(TableId::$variant), delta.$field.0.first()) {
+                (Some(table), _) => tables.compare_table(table, &delta.$field)?,
+                (None, Some(_)) => return Err(format!("a delta with table {:?}, which the auditor lacks", TableId::$variant)),
+                (None, None) => {}
+            })*
         };
     }
     mesa_types::list_global_tables!(compare_global_tables);
@@ -108,6 +112,19 @@ fn compare_delta(delta: &StateDelta, audit: &Audit) -> Result<(), String> {
         Some((index, _)) => Err(describe_record("without", changes.table, index)),
         None => Ok(()),
     })
+}
+
+/// Returns the auditor's name of `table`, unless it does not implement that.
+pub(crate) fn to_auditor_table(table: TableId) -> Option<Table> {
+    match table {
+        TableId::Wallets => Some(Table::Wallets),
+        TableId::Accounts => Some(Table::Accounts),
+        TableId::Assets => Some(Table::Assets),
+        TableId::Holds => Some(Table::Holds),
+        TableId::Policies => Some(Table::Policies),
+        TableId::TradeSequences => Some(Table::TradeSequences),
+        _ => None,
+    }
 }
 
 fn describe_record(relation: &str, table: Table, index: u32) -> String {

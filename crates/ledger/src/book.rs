@@ -2,13 +2,14 @@
 //!
 //! Every operation, its hashing and its undo cost time proportional to the records that it changes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use mesa_memory::MappedVec;
 use mesa_types::catalog::MarketOpening;
 use mesa_types::state::{Market, MarketDelta, MarketTables, Order, Seat};
-use mesa_types::{Hash, MarketId, Side, Slot, WalletId};
+use mesa_types::{BlockClock, Hash, MarketId, Side, WalletId};
 
+use crate::expiry_queue::ExpiryQueue;
 use crate::merkle::HashedTree;
 use crate::order_queues::{OrderQueues, Predecessor};
 use crate::undo::{Journal, list_indexes};
@@ -46,9 +47,9 @@ pub(crate) struct Book {
     orders_by_seat: MappedVec<BTreeMap<u64, u32>>,
     queues: OrderQueues,
     /// The seats that have a `cancel_at_slot`: those without resting orders, then those with.
-    scheduled_cancels: [BTreeSet<(Slot, u32)>; 2],
+    scheduled_cancels: [ExpiryQueue; 2],
     /// The indexes of the orders that have an `expiry_slot`.
-    orders_by_expiry: BTreeSet<(Slot, u32)>,
+    orders_by_expiry: ExpiryQueue,
     vacancies: VacancySet,
     seat_tree: HashedTree,
     order_tree: HashedTree,
@@ -140,22 +141,22 @@ impl Book {
         self.queues.find_worst(longer_side).map(|index| (index, self.get_order(index)))
     }
 
-    /// Returns the first seat whose `cancel_at_slot` is from 1 to `slot`. A seat without resting orders counts only
+    /// Returns the first seat whose scheduled cancel is due in the block of `clock`. A seat without resting orders counts only
     /// if `includes_empty_seats`.
-    pub(crate) fn find_due_cancel(&self, slot: Slot, includes_empty_seats: bool) -> Option<u32> {
-        let [empty, occupied] = self.scheduled_cancels.each_ref().map(BTreeSet::first);
+    pub(crate) fn find_due_cancel(&self, clock: BlockClock, includes_empty_seats: bool) -> Option<u32> {
+        let [empty, occupied] = self.scheduled_cancels.each_ref().map(|queue| queue.find_due(clock));
         let first = empty.filter(|_| includes_empty_seats).into_iter().chain(occupied).min();
-        first.filter(|(due_slot, _)| *due_slot <= slot).map(|(_, index)| *index)
+        first.map(|(_, index)| index)
     }
 
-    /// Returns the first order whose `expiry_slot` is from 1 to `slot`.
-    pub(crate) fn find_expired_order(&self, slot: Slot) -> Option<u32> {
-        self.orders_by_expiry.first().filter(|(expiry_slot, _)| *expiry_slot <= slot).map(|(_, index)| *index)
+    /// Returns the first order that is due in the block of `clock`.
+    pub(crate) fn find_expired_order(&self, clock: BlockClock) -> Option<u32> {
+        self.orders_by_expiry.find_due(clock).map(|(_, index)| index)
     }
 
     pub(crate) fn append_seat(&mut self, wallet: WalletId) -> u32 {
         let index = self.seats.len() as u32;
-        self.seats.push(Seat { wallet, ..Seat::default() });
+        self.seats.push(Seat::new(wallet));
         self.orders_by_seat.push(BTreeMap::new());
         self.seat_by_wallet.insert(wallet, index);
         self.undo.seats.priors.push((index, Seat::default()));
@@ -197,13 +198,14 @@ impl Book {
 
     fn replace_seat(&mut self, index: u32, seat: Seat) {
         let prior = std::mem::replace(&mut self.seats[index as usize], seat);
-        let get_set_index = |seat: &Seat| usize::from(seat.order_count > 0);
-        if (prior.cancel_at_slot, get_set_index(&prior)) != (seat.cancel_at_slot, get_set_index(&seat)) {
-            if prior.cancel_at_slot != Slot(0) {
-                self.scheduled_cancels[get_set_index(&prior)].remove(&(prior.cancel_at_slot, index));
+        let get_key =
+            |seat: &Seat| Some((usize::from(seat.get_order_count() > 0), seat.get_scheduled_cancel()?));
+        if get_key(&prior) != get_key(&seat) {
+            if let Some((queue_index, expiry)) = get_key(&prior) {
+                self.scheduled_cancels[queue_index].remove_index(expiry, index);
             }
-            if seat.cancel_at_slot != Slot(0) {
-                self.scheduled_cancels[get_set_index(&seat)].insert((seat.cancel_at_slot, index));
+            if let Some((queue_index, expiry)) = get_key(&seat) {
+                self.scheduled_cancels[queue_index].insert_index(expiry, index);
             }
         }
     }
@@ -213,8 +215,8 @@ impl Book {
         self.orders[index as usize] = order;
         self.queues.insert_order(index, &order, predecessor);
         self.orders_by_seat[order.seat as usize].insert(order.client_order_id, index);
-        if let Some(slot) = order.get_expiry_slot() {
-            self.orders_by_expiry.insert((slot, index));
+        if let Some(expiry) = order.get_expiry() {
+            self.orders_by_expiry.insert_index(expiry, index);
         }
         self.vacancies.set_vacant(index, false);
     }
@@ -222,8 +224,8 @@ impl Book {
     fn remove_order(&mut self, index: u32) -> Predecessor {
         let order = std::mem::take(&mut self.orders[index as usize]);
         self.orders_by_seat[order.seat as usize].remove(&order.client_order_id);
-        if let Some(slot) = order.get_expiry_slot() {
-            self.orders_by_expiry.remove(&(slot, index));
+        if let Some(expiry) = order.get_expiry() {
+            self.orders_by_expiry.remove_index(expiry, index);
         }
         self.vacancies.set_vacant(index, true);
         self.queues.remove_order(index, &order)

@@ -8,6 +8,7 @@ use mesa_types::catalog::{MarketOpening, wrap_markets_root};
 use mesa_types::merkle::{ARITY, DEPTH};
 use mesa_types::sequence::wrap_holds_root;
 use mesa_types::state::{StateCommitment, StateTables, TableCommitment};
+use mesa_types::tables::wrap_extension_tables;
 use mesa_types::validator_set::wrap_assets_root;
 use mesa_types::{Governance, Hash, ReceiptList};
 use rayon::prelude::*;
@@ -26,12 +27,21 @@ pub fn compute_state_hash(tables: &StateTables) -> Hash {
             MarketOpening { market: market.market, seats, orders }.compute_leaf()
         })
         .collect();
+    let holds = commit_leaves(bytemuck::cast_slice(&tables.holds));
+    let extensions = [
+        commit_leaves(bytemuck::cast_slice(&tables.limits)),
+        commit_leaves(bytemuck::cast_slice(&tables.hold_terms)),
+        commit_leaves(bytemuck::cast_slice(&tables.temporary_sequences)),
+        commit_hashed(&tables.payment_logs),
+        commit_leaves(bytemuck::cast_slice(&tables.payment_pages)),
+        commit_hashed(&tables.payment_records),
+    ];
     let commitment = StateCommitment {
         global: tables.global,
         wallets: commit_hashed(&tables.wallets),
         accounts: commit_leaves(bytemuck::cast_slice(&tables.accounts)),
         assets: commit_leaves(bytemuck::cast_slice(&tables.assets)),
-        holds: commit_leaves(bytemuck::cast_slice(&tables.holds)),
+        holds: TableCommitment { root: wrap_extension_tables(holds.root, &extensions), ..holds },
         markets: commit_leaves(&market_leaves),
     };
     let policies = commit_leaves(bytemuck::cast_slice(&tables.policies));

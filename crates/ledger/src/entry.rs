@@ -2,7 +2,10 @@
 
 use mesa_types::cost::SIGNATURE_COST;
 use mesa_types::instruction::Access;
-use mesa_types::{Code, PublicKey, Resource, RuleSet, Transaction, TransactionBody, TransactionId};
+use mesa_types::temporary_sequence::{SequenceName, TemporarySequenceId};
+use mesa_types::{
+    Code, PublicKey, Resource, RuleSet, TermsHash, Transaction, TransactionBody, TransactionId,
+};
 
 /// A well-formed transaction whose signatures are valid for the keys beside them.
 #[derive(Clone, Debug)]
@@ -17,9 +20,28 @@ pub struct VerifiedTransaction {
     pub(crate) fee_units: u8,
     /// Stored here, it occupies padding.
     static_cost: u32,
+    /// Present if the body has an extension.
+    hashes: Option<Box<ExtensionHashes>>,
+}
+
+/// The hashes of a body's extension, which are computed before the block runs.
+#[derive(Clone, Debug)]
+struct ExtensionHashes {
+    sequence: Option<(TemporarySequenceId, SequenceName)>,
+    terms_hashes: Vec<TermsHash>,
 }
 
 impl VerifiedTransaction {
+    #[inline]
+    pub(crate) fn get_temporary_sequence(&self) -> Option<(TemporarySequenceId, SequenceName)> {
+        self.hashes.as_ref()?.sequence
+    }
+
+    /// Returns the terms hash of each payment id.
+    pub(crate) fn get_terms_hashes(&self) -> &[TermsHash] {
+        self.hashes.as_ref().map_or(&[], |hashes| &hashes.terms_hashes)
+    }
+
     /// Calls `visit` for each wallet, account, asset, market, hold table and registry that execution can
     /// access. A declared resource that the instruction does not use is left out. Resources may repeat.
     pub fn visit_accesses(&self, mut visit: impl FnMut(Resource, Access)) {
@@ -61,7 +83,15 @@ impl Entry {
         };
         let static_cost = (transaction.compute_static_cost() + discard_cost) as u32;
         let Transaction { body, authorizations, .. } = transaction;
+        let hashes = body.extension.as_ref().map(|extension| {
+            let sequence = extension.sequence.map(|id| (id, id.compute_name(&authorizations[0].public_key)));
+            Box::new(ExtensionHashes {
+                sequence,
+                terms_hashes: body.list_terms_hashes_with(mesa_crypto::hash_inputs),
+            })
+        });
         let transaction = VerifiedTransaction {
+            hashes,
             is_declared: body.declares_required_resources(),
             fee_units: body.count_fee_units(rules_version),
             static_cost,

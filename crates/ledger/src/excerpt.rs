@@ -1,15 +1,15 @@
 //! Extracts the part of the state that one block depends on, so that the block can be replayed elsewhere.
 
 use mesa_types::state::{MarketDelta, TableDelta};
-use mesa_types::{Instruction, Resource, Slot, StateDelta};
+use mesa_types::{AccountId, BlockClock, Instruction, Resource, StateDelta};
 
 use crate::entry::Entry;
 use crate::state::State;
 
 impl State {
-    /// Copies every record that executing `entries` in `slot` can read, and the last record of each table,
+    /// Copies every record that executing `entries` at `clock` can read, and the last record of each table,
     /// which fixes its length. Applied to empty tables, the result yields the same receipts as this state.
-    pub fn extract_inputs(&self, slot: Slot, entries: &[Entry]) -> StateDelta {
+    pub fn extract_inputs(&self, clock: BlockClock, entries: &[Entry]) -> StateDelta {
         let (mut wallets, mut accounts) = (Vec::new(), Vec::new());
         let mut is_market_used = vec![false; self.books.len()];
         for transaction in entries.iter().filter_map(Entry::as_transaction) {
@@ -28,9 +28,22 @@ impl State {
                 _ => {}
             });
         }
-        let holds = self.holds.lock();
+        // An acceptance check reads the policy of an account's wallet.
+        wallets.extend(
+            accounts
+                .iter()
+                .filter_map(|id| self.find_owner(AccountId(*id)))
+                .filter(|wallet| self.policies.find_policy(*wallet).is_some())
+                .map(|wallet| wallet.0),
+        );
+        let mut delta = StateDelta::default();
+        self.holds.lock().copy_records(&mut delta);
+        let bodies = entries.iter().filter_map(|entry| Some(&entry.as_transaction()?.body));
+        self.payment_logs
+            .lock()
+            .copy_records(bodies.map(|body| (body.envelope.wallet, body.get_identity())), &mut delta);
         // A hold counts toward the wallet of its source account.
-        accounts.extend(holds.iter_expired(Slot(u64::MAX)).map(|(_, hold)| hold.from.0));
+        accounts.extend(delta.holds.0.iter().map(|(_, hold)| hold.get_from().0));
         accounts.extend([self.global.treasury.0, self.accounts.len() - 1]);
         wallets.extend(self.wallets.len().checked_sub(1));
         let mut policies =
@@ -45,8 +58,8 @@ impl State {
             let (seats, orders) = book.as_tables();
             let mut delta = MarketDelta { id: book.id, market: *book.get_market(), ..MarketDelta::default() };
             if is_used
-                || book.find_due_cancel(slot, true).is_some()
-                || book.find_expired_order(slot).is_some()
+                || book.find_due_cancel(clock, true).is_some()
+                || book.find_expired_order(clock).is_some()
             {
                 delta.seats = TableDelta((0..).zip(seats.iter().copied()).collect());
                 delta.orders = TableDelta((0..).zip(orders.iter().copied()).collect());
@@ -58,11 +71,12 @@ impl State {
             wallets: self.wallets.copy_records(wallets),
             accounts: self.accounts.copy_records(accounts),
             assets: self.assets.copy_records(0..self.assets.len()),
-            holds: holds.as_table().copy_records(0..holds.as_table().len()),
+            limits: self.limits.as_table().copy_records([0]),
+            temporary_sequences: self.temporary_sequences.lock().copy_all_records(),
             markets: markets.collect(),
             policies: self.policies.as_table().copy_records(policies),
             governance: self.get_governance().cloned(),
-            ..StateDelta::default()
+            ..delta
         }
     }
 }

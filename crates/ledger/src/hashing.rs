@@ -38,7 +38,7 @@ pub(crate) fn hash_batch<const N: usize>(inputs: &[[u8; N]], outputs: &mut [Hash
     }
 }
 
-/// Computes the leaves of at most [`BATCH_SIZE`] wallets, seats or orders.
+/// Computes the leaves of at most [`BATCH_SIZE`] records that are not their own leaves.
 pub(crate) fn hash_records<R: Pod>(records: impl Iterator<Item = R>, leaves: &mut [Hash]) {
     match size_of::<R>() {
         ..=64 => hash_padded::<R, 64>(records, leaves),

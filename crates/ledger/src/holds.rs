@@ -1,134 +1,169 @@
-//! The hold table with its indexes.
+//! The tables of holds and of their terms, with their indexes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use mesa_types::state::{Account, Hold, TableCommitment, TableDelta};
-use mesa_types::{AccountId, Slot, WalletId};
+use mesa_types::state::{Account, Hold, HoldTerms, TableCommitment};
+use mesa_types::{AccountId, BlockClock, StateDelta, TermsHash, WalletId};
 
-use crate::record_tree::RecordTree;
+use crate::expiry_queue::ExpiryQueue;
+use crate::sparse_table::{RecordIndex, SparseTable};
 use crate::table::Table;
-use crate::undo::{Journal, list_indexes};
-use crate::vacancy::VacancySet;
+use crate::undo::Journal;
 
 pub(crate) type HoldKey = (AccountId, AccountId, u64);
 
-pub(crate) struct Holds {
-    table: Table<Hold>,
-    tree: RecordTree,
+#[derive(Default)]
+struct HoldIndex {
     by_key: BTreeMap<HoldKey, u32>,
-    by_expiry: BTreeSet<(Slot, u32)>,
+    by_expiry: ExpiryQueue,
+    live_count: usize,
     /// The number of live holds of each source account that has any.
     count_by_source: BTreeMap<AccountId, u32>,
-    /// The same for each wallet, over all its accounts.
-    count_by_wallet: BTreeMap<WalletId, u32>,
-    vacancies: VacancySet,
-    journal: Journal<Hold>,
 }
 
-impl Holds {
-    pub(crate) fn new(records: &[Hold], accounts: &Table<Account>) -> Self {
-        let table = Table::from_records(records);
-        let iter_live = || (0..).zip(records).filter(|(_, hold)| hold.amount != 0);
-        let mut vacancies = VacancySet::default();
-        (0..).zip(records).for_each(|(index, hold)| vacancies.set_vacant(index, hold.amount == 0));
-        let (mut count_by_source, mut count_by_wallet) = (BTreeMap::new(), BTreeMap::new());
-        for (_, hold) in iter_live() {
-            *count_by_source.entry(hold.from).or_default() += 1;
-            *count_by_wallet.entry(accounts.read(hold.from.0).wallet).or_default() += 1;
-        }
-        Self {
-            tree: RecordTree::build_tree(&table),
-            table,
-            by_key: iter_live().map(|(index, hold)| (get_key(hold), index)).collect(),
-            by_expiry: iter_live().map(|(index, hold)| (hold.expiry_slot, index)).collect(),
-            count_by_source,
-            count_by_wallet,
-            vacancies,
-            journal: Journal::new(records.len()),
-        }
+impl RecordIndex<Hold> for HoldIndex {
+    fn insert_record(&mut self, index: u32, hold: &Hold) {
+        self.by_key.insert(get_key(hold), index);
+        self.by_expiry.insert_index(hold.get_expiry(), index);
+        self.live_count += 1;
+        *self.count_by_source.entry(hold.get_from()).or_default() += 1;
     }
 
-    pub(crate) fn as_table(&self) -> &Table<Hold> {
-        &self.table
+    fn remove_record(&mut self, index: u32, hold: &Hold) {
+        self.by_key.remove(&get_key(hold));
+        self.by_expiry.remove_index(hold.get_expiry(), index);
+        self.live_count -= 1;
+        decrement_count(&mut self.count_by_source, hold.get_from());
+    }
+}
+
+/// The index of each terms record, by that of its hold.
+#[derive(Default)]
+struct TermsIndex(BTreeMap<Option<u32>, u32>);
+
+impl RecordIndex<HoldTerms> for TermsIndex {
+    fn insert_record(&mut self, index: u32, terms: &HoldTerms) {
+        self.0.insert(terms.get_hold_index(), index);
+    }
+
+    fn remove_record(&mut self, _: u32, terms: &HoldTerms) {
+        self.0.remove(&terms.get_hold_index());
+    }
+}
+
+/// The number of live holds of each wallet that has any, over all its accounts.
+#[derive(Default)]
+struct WalletCounts(BTreeMap<WalletId, u32>);
+
+impl WalletCounts {
+    fn replace_hold(&mut self, prior: &Hold, hold: &Hold, accounts: &Table<Account>) {
+        if prior.amount != 0 {
+            decrement_count(&mut self.0, accounts.read(prior.get_from().0).wallet);
+        }
+        if hold.amount != 0 {
+            *self.0.entry(accounts.read(hold.get_from().0).wallet).or_default() += 1;
+        }
+    }
+}
+
+pub(crate) struct Holds {
+    holds: SparseTable<Hold, HoldIndex>,
+    terms: SparseTable<HoldTerms, TermsIndex>,
+    wallet_counts: WalletCounts,
+}
+
+pub(crate) struct HoldsUndo(Journal<Hold>, Journal<HoldTerms>);
+
+impl Holds {
+    pub(crate) fn new(holds: &[Hold], terms: &[HoldTerms], accounts: &Table<Account>) -> Self {
+        let mut wallet_counts = WalletCounts::default();
+        holds.iter().for_each(|hold| wallet_counts.replace_hold(&Hold::default(), hold, accounts));
+        Self { holds: SparseTable::new(holds), terms: SparseTable::new(terms), wallet_counts }
+    }
+
+    /// Copies both tables into `delta`.
+    pub(crate) fn copy_records(&self, delta: &mut StateDelta) {
+        (delta.holds, delta.hold_terms) = (self.holds.copy_all_records(), self.terms.copy_all_records());
     }
 
     pub(crate) fn get_commitment(&self) -> TableCommitment {
-        self.tree.get_commitment()
+        self.holds.get_commitment()
+    }
+
+    pub(crate) fn get_terms_commitment(&self) -> TableCommitment {
+        self.terms.get_commitment()
     }
 
     pub(crate) fn count_live(&self) -> usize {
-        self.by_expiry.len()
+        self.holds.get_index().live_count
     }
 
     pub(crate) fn count_account_holds(&self, from: AccountId) -> u32 {
-        self.count_by_source.get(&from).copied().unwrap_or(0)
+        self.holds.get_index().count_by_source.get(&from).copied().unwrap_or(0)
     }
 
     pub(crate) fn count_wallet_holds(&self, wallet: WalletId) -> u32 {
-        self.count_by_wallet.get(&wallet).copied().unwrap_or(0)
+        self.wallet_counts.0.get(&wallet).copied().unwrap_or(0)
     }
 
     pub(crate) fn find_hold(&self, key: HoldKey) -> Option<(u32, Hold)> {
-        self.by_key.get(&key).map(|index| (*index, self.table.read(*index)))
+        self.holds.get_index().by_key.get(&key).map(|index| (*index, self.holds.read_record(*index)))
     }
 
-    /// Iterates over the holds whose `expiry_slot` is at most `slot`, in closing order.
-    pub(crate) fn iter_expired(&self, slot: Slot) -> impl Iterator<Item = (u32, Hold)> {
-        self.by_expiry.range(..=(slot, u32::MAX)).map(|(_, index)| (*index, self.table.read(*index)))
+    /// Returns the terms of the hold at `index`, if it has any.
+    pub(crate) fn find_terms(&self, index: u32) -> Option<TermsHash> {
+        Some(self.terms.read_record(*self.terms.get_index().0.get(&Some(index))?).terms_hash)
     }
 
-    pub(crate) fn insert(&mut self, hold: Hold, accounts: &Table<Account>) {
-        let index = self.vacancies.find_lowest().unwrap_or_else(|| self.table.push(&Hold::default()));
-        self.update_hold(index, hold, accounts);
+    /// Iterates over the holds that are due in the block of `clock`, in closing order.
+    pub(crate) fn iter_expired(&self, clock: BlockClock) -> impl Iterator<Item = (u32, Hold)> {
+        self.holds.get_index().by_expiry.iter_due(clock).map(|index| (index, self.holds.read_record(index)))
     }
 
-    pub(crate) fn remove(&mut self, index: u32, accounts: &Table<Account>) {
-        self.update_hold(index, Hold::default(), accounts);
-    }
-
-    /// Writes `hold` at `index`, and returns the prior record.
-    pub(crate) fn update_hold(&mut self, index: u32, hold: Hold, accounts: &Table<Account>) -> Hold {
-        let prior = self.replace_hold(index, hold, accounts);
-        self.journal.priors.push((index, prior));
-        prior
-    }
-
-    fn replace_hold(&mut self, index: u32, hold: Hold, accounts: &Table<Account>) -> Hold {
-        let prior = self.table.read(index);
-        if prior.amount != 0 {
-            self.by_key.remove(&get_key(&prior));
-            self.by_expiry.remove(&(prior.expiry_slot, index));
-            decrement_count(&mut self.count_by_source, prior.from);
-            decrement_count(&mut self.count_by_wallet, accounts.read(prior.from.0).wallet);
+    pub(crate) fn insert_hold(
+        &mut self,
+        mut hold: Hold,
+        terms_hash: Option<TermsHash>,
+        accounts: &Table<Account>,
+    ) {
+        if terms_hash.is_some() {
+            hold.set_has_terms();
         }
-        if hold.amount != 0 {
-            self.by_key.insert(get_key(&hold), index);
-            self.by_expiry.insert((hold.expiry_slot, index));
-            *self.count_by_source.entry(hold.from).or_default() += 1;
-            *self.count_by_wallet.entry(accounts.read(hold.from.0).wallet).or_default() += 1;
+        let index = self.holds.insert_record(&hold);
+        self.wallet_counts.replace_hold(&Hold::default(), &hold, accounts);
+        if let Some(terms_hash) = terms_hash {
+            self.terms.insert_record(&HoldTerms::new(index, terms_hash));
         }
-        self.vacancies.set_vacant(index, hold.amount == 0);
-        self.table.write(index, &hold);
-        prior
     }
 
-    /// Hashes the changes since the last commit, and returns them with their undo.
-    pub(crate) fn commit_changes(&mut self) -> (TableDelta<Hold>, Journal<Hold>) {
-        let journal = std::mem::replace(&mut self.journal, Journal::new(self.table.len() as usize));
-        let delta = journal.compute_delta(|index| self.table.read(index));
-        self.tree.update_table(&self.table, &list_indexes(&delta));
-        (delta, journal)
+    /// Removes the hold at `index` with its terms.
+    pub(crate) fn remove_hold(&mut self, index: u32, accounts: &Table<Account>) {
+        let prior = self.holds.remove_record(index);
+        self.wallet_counts.replace_hold(&prior, &Hold::default(), accounts);
+        if let Some(terms_index) = self.terms.get_index().0.get(&Some(index)) {
+            self.terms.remove_record(*terms_index);
+        }
+    }
+
+    /// Changes the amount or the expiry of the live hold at `index`, and returns the prior record.
+    pub(crate) fn update_hold(&mut self, index: u32, hold: &Hold) -> Hold {
+        self.holds.replace_record(index, hold)
+    }
+
+    /// Hashes the changes since the last commit, stores them in `delta`, and returns their undo.
+    pub(crate) fn commit_changes(&mut self, delta: &mut StateDelta) -> HoldsUndo {
+        let (holds, terms);
+        ((delta.holds, holds), (delta.hold_terms, terms)) =
+            (self.holds.commit_changes(), self.terms.commit_changes());
+        HoldsUndo(holds, terms)
     }
 
     /// Reverts the latest commit. `accounts` still has the accounts that its block opened.
-    pub(crate) fn roll_back(&mut self, journal: &Journal<Hold>, accounts: &Table<Account>) {
-        for (index, prior) in journal.priors.iter().rev() {
-            self.replace_hold(*index, *prior, accounts);
-        }
-        (journal.length..self.table.len()).for_each(|index| self.vacancies.set_vacant(index, false));
-        self.table.truncate(journal.length);
-        self.journal.length = journal.length;
-        self.tree.update_table(&self.table, &journal.list_written());
+    pub(crate) fn roll_back(&mut self, HoldsUndo(holds, terms): &HoldsUndo, accounts: &Table<Account>) {
+        self.holds.roll_back(holds, |current, restored| {
+            self.wallet_counts.replace_hold(current, restored, accounts)
+        });
+        self.terms.roll_back(terms, |_, _| {});
     }
 }
 
@@ -140,5 +175,5 @@ fn decrement_count<K: Ord>(counts: &mut BTreeMap<K, u32>, key: K) {
 }
 
 fn get_key(hold: &Hold) -> HoldKey {
-    (hold.from, hold.to, hold.hold_id)
+    (hold.get_from(), hold.get_to(), hold.hold_id)
 }

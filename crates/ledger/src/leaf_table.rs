@@ -1,4 +1,4 @@
-//! A table of 32-byte records that are their own Merkle leaves, with a journal of its writes.
+//! A table with its Merkle tree and a journal of its writes.
 
 use mesa_memory::Record;
 use mesa_types::merkle::MerklePath;
@@ -22,6 +22,11 @@ impl<R: Record> LeafTable<R> {
 
     pub(crate) fn as_table(&self) -> &Table<R> {
         &self.table
+    }
+
+    /// Returns the number of writes since the last commit.
+    pub(crate) fn count_writes(&self) -> usize {
+        self.journal.priors.len()
     }
 
     pub(crate) fn get_commitment(&self) -> TableCommitment {
@@ -51,7 +56,19 @@ impl<R: Record> LeafTable<R> {
 
     /// Reverts the latest commit.
     pub(crate) fn roll_back(&mut self, journal: &Journal<R>) {
-        journal.priors.iter().rev().for_each(|(index, prior)| self.table.write(*index, prior));
+        self.roll_back_with(journal, |_, _, _| {});
+    }
+
+    /// Like [`Self::roll_back`], and calls `observe_write` with each index, its current record and the restored one.
+    pub(crate) fn roll_back_with(
+        &mut self,
+        journal: &Journal<R>,
+        mut observe_write: impl FnMut(u32, &R, &R),
+    ) {
+        for (index, prior) in journal.priors.iter().rev() {
+            observe_write(*index, &self.table.read(*index), prior);
+            self.table.write(*index, prior);
+        }
         self.table.truncate(journal.length);
         self.journal.length = journal.length;
         self.tree.update_table(&self.table, &journal.list_written());

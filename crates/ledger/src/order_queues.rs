@@ -119,10 +119,13 @@ mod tests {
     #[test]
     fn removals_in_any_position_and_their_undo_keep_price_time_priority() {
         const ORDER_COUNT: usize = 31;
-        let orders: [Order; ORDER_COUNT] = std::array::from_fn(|index| Order {
-            price: 1 + index as u64 % 3,
-            side: [Side::Buy, Side::Sell][index % 2] as u8,
-            ..Order::default()
+        let orders: [Order; ORDER_COUNT] = std::array::from_fn(|index| {
+            let (side, price) = ([Side::Buy, Side::Sell][index % 2], 1 + index as u64 % 3);
+            Order::new(
+                0,
+                Default::default(),
+                &mesa_types::Quote { client_order_id: 0, side, price, quantity: 1 },
+            )
         });
         let (mut queues, mut is_resting) = (OrderQueues::default(), [true; ORDER_COUNT]);
         (0..).zip(&orders).for_each(|(index, order)| queues.insert_order(index, order, None));

@@ -7,13 +7,15 @@ use mesa_memory::StateSource;
 use mesa_types::catalog::{CATALOG_ACCOUNT, CatalogOpening};
 use mesa_types::masked_state::MaskedState;
 use mesa_types::merkle::compute_list_root;
+use mesa_types::payment_id::RECORDS_PER_PAGE;
 use mesa_types::state::{
-    Account, AccountListProof, AccountProof, Asset, Global, Hold, MarketDelta, Policy, PolicyProof,
-    ProofQuery, StateCommitment, StateTables, TableCommitment, TableDelta, TradeSequence, Wallet,
+    Account, AccountListProof, AccountProof, Asset, Global, Limits, MarketDelta, PolicyProof, ProofQuery,
+    StateCommitment, StateTables, TableCommitment, TableDelta, TemporarySequence, TradeSequence, Wallet,
 };
+use mesa_types::tables::wrap_extension_tables;
 use mesa_types::{
     AccountId, BlockResult, GenesisValidators, Governance, Hash, MarketId, ScheduledSet, SetOpening,
-    StateDelta,
+    StateDelta, WalletId,
 };
 use parking_lot::Mutex;
 use rayon::prelude::*;
@@ -22,11 +24,14 @@ use crate::book::{Book, BookUndo};
 use crate::commitment::{HashedGovernance, extend_commitment};
 use crate::entry::WriteSet;
 use crate::fault::{FaultTrigger, LedgerFault};
-use crate::holds::Holds;
+use crate::holds::{Holds, HoldsUndo};
 use crate::leaf_table::LeafTable;
 use crate::merkle::HashedTree;
+use crate::payment_logs::{PaymentLogs, PaymentLogsUndo};
+use crate::policies::{Policies, PoliciesUndo};
 use crate::record_tree::RecordTree;
 use crate::table::Table;
+use crate::temporary_sequences::TemporarySequences;
 use crate::trade_sequences::TradeSequences;
 use crate::undo::{Checkpoint, Journal, list_indexes};
 
@@ -64,8 +69,11 @@ pub(crate) struct BlockCheckpoint {
 
 struct BlockUndo {
     checkpoint: BlockCheckpoint,
-    holds: Journal<Hold>,
-    policies: Journal<Policy>,
+    holds: HoldsUndo,
+    policies: PoliciesUndo,
+    limits: Journal<Limits>,
+    temporary_sequences: Journal<TemporarySequence>,
+    payment_logs: PaymentLogsUndo,
     trade_sequences: Journal<TradeSequence>,
     books: Vec<(MarketId, BookUndo)>,
 }
@@ -76,8 +84,11 @@ pub struct State {
     pub(crate) wallets: Table<Wallet>,
     pub(crate) accounts: Table<Account>,
     pub(crate) assets: Table<Asset>,
-    /// A policy is read under its wallet's lock, and written only with exclusive access.
-    pub(crate) policies: LeafTable<Policy>,
+    pub(crate) policies: Policies,
+    pub(crate) limits: LeafTable<Limits>,
+    pub(crate) temporary_sequences: Mutex<TemporarySequences>,
+    /// A transaction that takes this mutex holds no other.
+    pub(crate) payment_logs: Mutex<PaymentLogs>,
     /// Only trade keys and key changes take this mutex, for one record at a time.
     pub(crate) trade_sequences: Mutex<TradeSequences>,
     pub(crate) governance: Option<HashedGovernance>,
@@ -111,11 +122,14 @@ impl State {
         let mut state = Self {
             global: tables.global,
             asset_tree: RecordTree::build_tree(&assets),
-            holds: Mutex::new(Holds::new(&tables.holds, &accounts)),
+            holds: Mutex::new(Holds::new(&tables.holds, &tables.hold_terms, &accounts)),
+            policies: Policies::new(&tables.policies, &wallets),
             wallets,
             accounts,
             assets,
-            policies: LeafTable::new(&tables.policies),
+            limits: LeafTable::new(&tables.limits),
+            temporary_sequences: Mutex::new(TemporarySequences::new(&tables.temporary_sequences)),
+            payment_logs: Mutex::new(PaymentLogs::new(tables)),
             trade_sequences: Mutex::new(TradeSequences::new(&tables.trade_sequences)),
             governance: tables.governance.clone().map(HashedGovernance::new),
             genesis,
@@ -157,6 +171,11 @@ impl State {
         }
     }
 
+    /// Returns the wallet of `account`, if that exists.
+    pub fn find_owner(&self, account: AccountId) -> Option<WalletId> {
+        Some(self.accounts.get(account.0)?.wallet)
+    }
+
     /// Computes `state_hash` as of the last commit.
     pub fn compute_hash(&self) -> Hash {
         self.get_commitment().compute_hash()
@@ -170,8 +189,20 @@ impl State {
         MaskedState { commitment, markets_root: markets.root }
     }
 
+    /// Returns `commit(holds)` with the extension tables hashed into its root.
+    fn commit_holds(&self) -> TableCommitment {
+        let [logs, pages, records] = self.payment_logs.lock().get_commitments();
+        let (holds, sequences) = (self.holds.lock(), self.temporary_sequences.lock().get_commitment());
+        let extensions =
+            [self.limits.get_commitment(), holds.get_terms_commitment(), sequences, logs, pages, records];
+        TableCommitment {
+            root: wrap_extension_tables(holds.get_commitment().root, &extensions),
+            ..holds.get_commitment()
+        }
+    }
+
     fn get_commitment(&self) -> StateCommitment {
-        let holds = self.holds.lock().get_commitment();
+        let holds = self.commit_holds();
         self.build_commitment(self.account_tree.get_commitment(), holds, self.market_tree.get_commitment())
     }
 
@@ -192,7 +223,7 @@ impl State {
         let trade_sequences = self.trade_sequences.lock().get_commitment();
         extend_commitment(
             commitment,
-            self.policies.get_commitment(),
+            self.policies.as_records().get_commitment(),
             trade_sequences,
             self.governance.as_ref(),
         )
@@ -207,13 +238,13 @@ impl State {
         let owner = Some(Box::new((wallet, self.wallet_tree.get_path(&self.wallets, account.wallet.0))));
         let prove_policy = |index| PolicyProof {
             policy: self.policies.as_table().read(index),
-            path: self.policies.get_path(index),
+            path: self.policies.as_records().get_path(index),
             policy_count: self.policies.as_table().len(),
             markets_root: self.market_tree.get_commitment().root,
         };
         let policy = wallet.get_policy_index().map(prove_policy).map(Box::new);
         let catalog = (account_id == CATALOG_ACCOUNT).then(|| Box::new(self.open_catalog()));
-        let holds_root = self.holds.lock().get_commitment().root;
+        let holds_root = self.commit_holds().root;
         let trade_sequence =
             self.trade_sequences.lock().prove_sequence(account.wallet, holds_root).map(Box::new);
         Some(AccountProof {
@@ -244,7 +275,7 @@ impl State {
         CatalogOpening {
             assets: (0..self.assets.len()).map(|index| self.assets.read(index)).collect(),
             markets: self.books.iter().map(|book| book.lock().get_opening()).collect(),
-            policies: self.policies.get_commitment(),
+            policies: self.policies.as_records().get_commitment(),
             governance: self.governance.as_ref().map(|hashed| (hashed.approvals_hash, hashed.set_hash)),
         }
     }
@@ -294,8 +325,10 @@ impl State {
             .filter(|book| book.count_writes() > 0 || book.id.to_index() >= checkpoint.market_count)
             .collect();
         let book_write_count: usize = changed_books.iter().map(|book| book.count_writes()).sum();
+        let payment_logs = self.payment_logs.get_mut();
         let is_parallel = rayon::current_num_threads() > 1
-            && checkpoint.accounts.count_records() + book_write_count >= min_parallel_record_count;
+            && checkpoint.accounts.count_records() + book_write_count + payment_logs.count_writes()
+                >= min_parallel_record_count;
 
         let commit_wallets = || {
             let (table, saved) = (&self.wallets, &checkpoint.wallets);
@@ -329,15 +362,23 @@ impl State {
                 false => changed_books.iter_mut().filter_map(commit_book).unzip(),
             }
         };
-        let (accounts, (wallets, (markets, book_undos))) = match is_parallel {
-            true => rayon::join(commit_accounts, || rayon::join(commit_wallets, commit_books)),
-            false => ({ commit_accounts }(), ({ commit_wallets }(), commit_books())),
+        let mut commit_logs = || payment_logs.commit_changes();
+        let ((accounts, (log_delta, log_undo)), (wallets, (markets, book_undos))) = match is_parallel {
+            true => rayon::join(
+                || rayon::join(commit_accounts, commit_logs),
+                || rayon::join(commit_wallets, commit_books),
+            ),
+            false => (({ commit_accounts }(), commit_logs()), ({ commit_wallets }(), commit_books())),
         };
 
         let candidates = checkpoint.assets.list_candidates(&self.assets);
         let assets = checkpoint.assets.find_changes(&self.assets, &candidates);
         self.asset_tree.update_table(&self.assets, &list_indexes(&assets));
-        let (holds, hold_undo) = self.holds.get_mut().commit_changes();
+        let mut delta = StateDelta::default();
+        let hold_undo = self.holds.get_mut().commit_changes(&mut delta);
+        (delta.payment_logs, delta.payment_pages, delta.payment_records) = log_delta;
+        let (limits, limits_undo) = self.limits.commit_changes();
+        let (temporary_sequences, temporary_undo) = self.temporary_sequences.get_mut().commit_changes();
         self.rehash_markets(&Vec::from_iter(markets.iter().map(|market| market.id.0)));
         let books = markets.iter().map(|market| market.id).zip(book_undos).collect();
         let (policies, policy_undo) = self.policies.commit_changes();
@@ -350,6 +391,9 @@ impl State {
             checkpoint,
             holds: hold_undo,
             policies: policy_undo,
+            limits: limits_undo,
+            temporary_sequences: temporary_undo,
+            payment_logs: log_undo,
             trade_sequences: sequence_undo,
             books,
         });
@@ -357,13 +401,15 @@ impl State {
             wallets,
             accounts,
             assets,
-            holds,
+            limits,
+            temporary_sequences,
             markets,
             policies,
             trade_sequences,
             governance,
             min_fee,
             scheduled_set,
+            ..delta
         }
     }
 
@@ -389,6 +435,9 @@ impl State {
             undo.checkpoint;
         (self.global.min_fee, self.governance) = (min_fee, governance);
         self.policies.roll_back(&undo.policies);
+        self.limits.roll_back(&undo.limits);
+        self.temporary_sequences.get_mut().roll_back(&undo.temporary_sequences, |_, _| {});
+        self.payment_logs.get_mut().roll_back(&undo.payment_logs);
         self.trade_sequences.get_mut().roll_back(&undo.trade_sequences);
         self.holds.get_mut().roll_back(&undo.holds, &self.accounts);
         let changed = wallets.restore_records(&mut self.wallets);
@@ -435,8 +484,11 @@ fn validate_references(tables: &StateTables, account_count: usize) -> Result<(),
     };
     check_index("treasury", tables.global.treasury.0, account_count)?;
     for hold in tables.holds.iter().filter(|hold| hold.amount != 0) {
-        check_index("a hold's source account", hold.from.0, account_count)?;
-        check_index("a hold's destination account", hold.to.0, account_count)?;
+        check_index("a hold's source account", hold.get_from().0, account_count)?;
+        check_index("a hold's destination account", hold.get_to().0, account_count)?;
+    }
+    if let Some(last_index) = (tables.payment_pages.len() * RECORDS_PER_PAGE as usize).checked_sub(1) {
+        check_index("the last payment page's last record", last_index as u32, tables.payment_records.len())?;
     }
     for market in &tables.markets {
         for order in market.orders.iter().filter(|order| order.quantity != 0) {

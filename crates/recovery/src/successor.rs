@@ -5,7 +5,7 @@ use mesa_storage::SnapshotHeader;
 use mesa_types::genesis::GENESIS_VERSION;
 use mesa_types::predecessor::{InheritedWallets, Predecessor, RetirementQuorum, StakedKey};
 use mesa_types::state::StateTables;
-use mesa_types::{ChainId, Genesis, Member, PublicKey, Slot, ValidatorId, ValidatorSet};
+use mesa_types::{ChainId, Expiry, Genesis, Member, PublicKey, Slot, ValidatorId, ValidatorSet};
 
 use mesa_validator::retirement::list_undestroyed_members;
 
@@ -166,18 +166,22 @@ fn build_quorum(chain_id: ChainId, members: Vec<StakedKey>, dropped_keys: &[Publ
     }
 }
 
-/// Moves the deadlines from a chain that ended at `last_slot` to a new chain, with the same number of slots remaining.
-/// A deadline that has passed stays in the past. Slot 0 means that there is none.
+/// Moves the stored slots from a chain that ended at `last_slot` to a new chain, with the same number of slots
+/// remaining. A slot that has passed stays in the past. A deadline in block time keeps its value.
 fn rebase_slots(tables: &mut StateTables, last_slot: Slot) {
-    let holds = tables.holds.iter_mut().filter(|hold| hold.amount > 0).map(|hold| &mut hold.expiry_slot);
-    let seats =
-        tables.markets.iter_mut().flat_map(|market| &mut market.seats).map(|seat| &mut seat.cancel_at_slot);
-    let rebase_slot = |slot: Slot| Slot(slot.0.saturating_sub(last_slot.0 - Slot::GENESIS.0).max(1));
-    for slot in holds.chain(seats).filter(|slot| slot.0 > 0) {
-        *slot = rebase_slot(*slot);
+    let rebase_expiry = |expiry| match expiry {
+        Expiry::Slot(slot) => Expiry::Slot(Slot(slot.0.saturating_sub(last_slot.0 - Slot::GENESIS.0).max(1))),
+        deadline => deadline,
+    };
+    for hold in tables.holds.iter_mut().filter(|hold| hold.amount > 0) {
+        hold.set_expiry(rebase_expiry(hold.get_expiry()));
     }
-    for order in tables.markets.iter_mut().flat_map(|market| &mut market.orders) {
-        order.set_expiry_slot(order.get_expiry_slot().map(rebase_slot));
+    for market in &mut tables.markets {
+        market
+            .seats
+            .iter_mut()
+            .for_each(|seat| seat.set_scheduled_cancel(seat.get_scheduled_cancel().map(rebase_expiry)));
+        market.orders.iter_mut().for_each(|order| order.set_expiry(order.get_expiry().map(rebase_expiry)));
     }
 }
 
@@ -186,7 +190,7 @@ mod tests {
     use std::collections::BTreeSet;
 
     use mesa_types::state::{Hold, MarketTables, Seat};
-    use mesa_types::{SignatureScheme, ValidatorInfo};
+    use mesa_types::{Expiry, SignatureScheme, ValidatorInfo};
     use mesa_validator::retirement::compute_statement_stake;
 
     use super::*;
@@ -287,13 +291,20 @@ mod tests {
     }
 
     #[test]
-    fn deadlines_keep_their_remaining_slots() {
+    fn slots_keep_their_distance_and_deadlines_their_value() {
         let build_tables = |slots: [u64; 4]| {
-            let build_hold =
-                |slot: u64| Hold { amount: slot.min(1), expiry_slot: Slot(slot), ..Hold::default() };
-            let seats = slots.map(|slot| Seat { cancel_at_slot: Slot(slot), ..Seat::default() }).to_vec();
-            let markets = vec![MarketTables { seats, ..MarketTables::default() }];
-            StateTables { holds: slots.map(build_hold).to_vec(), markets, ..StateTables::default() }
+            let mut tables = StateTables { markets: vec![MarketTables::default()], ..StateTables::default() };
+            for expiry in
+                slots.map(|slot| Expiry::Slot(Slot(slot))).into_iter().chain([Expiry::Deadline(1040)])
+            {
+                let (mut hold, mut seat) =
+                    (Hold { amount: expiry.get_value().min(1), ..Hold::default() }, Seat::default());
+                hold.set_expiry(expiry);
+                seat.set_scheduled_cancel(Some(expiry));
+                tables.holds.push(hold);
+                tables.markets[0].seats.push(seat);
+            }
+            tables
         };
         let mut tables = build_tables([0, 500, 1000, 1040]);
         rebase_slots(&mut tables, Slot(1000));

@@ -98,7 +98,7 @@ impl StateRead for GetHold {
         };
         let holds =
             view.list_holds(from, preceding_key, 1).map_err(|error| backend.convert_storage_error(error))?;
-        let hold = holds.iter().find(|hold| (hold.from, hold.hold_id) == (from, hold_id));
+        let hold = holds.iter().find(|hold| (hold.get_from(), hold.hold_id) == (from, hold_id));
         Ok(HoldState { hold: hold.map(HoldInfo::from), ending: None })
     }
 }

@@ -231,7 +231,7 @@ impl StateRead for GetHolds {
     fn read_view(&self, backend: &Backend, view: &StateView<'_>) -> RpcResult<Self::Output> {
         let cursor = backend.parse_cursor(self.cursor.as_deref())?;
         view.get_account(self.account).ok_or_else(|| build_not_found_error("account", self.account))?;
-        let get_key = |hold: &mesa_types::state::Hold| (hold.hold_id, hold.from.0);
+        let get_key = |hold: &mesa_types::state::Hold| (hold.hold_id, hold.get_from().0);
         let after = cursor.map(|(hold_id, from)| (hold_id, AccountId(from)));
         let holds = view
             .list_holds(self.account, after, MAX_PAGE_ITEMS + 1)

@@ -15,7 +15,7 @@ pub const MAX_PAYMENTS: usize = 255;
 /// The maximum number of instructions in an `atomic_batch`.
 pub const MAX_ATOMIC_INSTRUCTIONS: usize = 32;
 /// The tags that are in range inside an `atomic_batch`.
-const ATOMIC_TAGS: [u8; 9] = [1, 9, 10, 11, 12, 13, 14, 27, 28];
+const ATOMIC_TAGS: [u8; 11] = [1, 9, 10, 11, 12, 13, 14, 27, 28, 39, 40];
 const BASE_EVENT_LIMIT: usize = 512;
 /// The length of a `transfer_batch` transaction with client fields, one declared account, no cosigner and no payment.
 const EMPTY_BATCH_BYTES: usize = 149;
@@ -38,6 +38,11 @@ impl Payment {
     /// Returns the payment's movement of funds in a batch that pays from `from`.
     pub fn to_leg(&self, from: AccountId) -> Leg {
         Leg { from, to: self.to, amount: self.amount }
+    }
+
+    /// Returns the `transfer` that has the payment's terms.
+    pub fn to_transfer(&self, from: AccountId) -> Instruction {
+        Instruction::Transfer { leg: self.to_leg(from), reference: self.reference.clone() }
     }
 }
 

@@ -11,7 +11,7 @@ use crate::{BlockId, ChainId, Hash, ReceiptList, Slot, StateDelta};
 
 /// The rules version of the genesis block, and the lowest one that a header can have.
 pub const FIRST_RULES_VERSION: u8 = 1;
-/// The rules version that the specification's main text describes.
+/// The latest rules version that nodes run. The executors implement up to [`crate::RuleSet::MAX_VERSION`].
 pub const LATEST_RULES_VERSION: u8 = 6;
 /// The highest rules version that this build acks and executes. A header with a higher one still decodes.
 pub const MAX_SUPPORTED_RULES_VERSION: u8 = LATEST_RULES_VERSION;
@@ -36,7 +36,7 @@ pub struct BlockHeader {
     pub parent_id: BlockId,
     /// The highest ancestor that the leader knew to be confirmed.
     pub confirmed_id: BlockId,
-    /// The leader's Unix time, which is the block's time from rules version 5. It has no effect on execution.
+    /// The leader's Unix time, which is the block's time from rules version 5.
     pub timestamp_ms: u64,
     /// The hash of the payload.
     pub payload_hash: Hash,

@@ -1,5 +1,6 @@
 //! What a transaction counts towards `block_cost_limit` (specification, "Cost").
 
+use crate::instruction::MAX_GUARDIANS;
 use crate::limits::MAX_MARKETS;
 use crate::{Instruction, TimeInForce, Transaction};
 
@@ -20,6 +21,13 @@ const ATOMIC_BATCH_COST: u64 = 4_000;
 const READ_DISCARD_COST: u64 = 10_000;
 /// An atomic batch removes and restores 512 orders.
 pub const REVERSAL_DISCARD_COST: u64 = 60_000;
+/// A payment id is looked up, hashed into its log's chain and stored.
+const PAYMENT_ID_COST: u64 = 100;
+/// Only this cost and their lifetime bound the number of temporary sequences.
+const OPEN_SEQUENCE_COST: u64 = 4_000;
+const RESIZE_LOG_COST: u64 = 2_000;
+/// A reservation can append a page's 16 records, and a release evicts them.
+const PAGE_COST: u64 = 400;
 
 impl Instruction {
     /// Returns the cost of the work on resting orders that a failure can discard. The rules charge it from version 6.
@@ -27,7 +35,10 @@ impl Instruction {
         let can_remove_orders = |part: &Self| {
             matches!(
                 part,
-                Self::PlaceOrder { .. } | Self::PlaceExpiringOrder { .. } | Self::ReplaceQuotes { .. }
+                Self::PlaceOrder { .. }
+                    | Self::PlaceExpiringOrder { .. }
+                    | Self::PlaceTimedOrder { .. }
+                    | Self::ReplaceQuotes { .. }
             )
         };
         match self {
@@ -45,18 +56,31 @@ impl Transaction<'_> {
         let surcharge = match self.body.instruction {
             Instruction::OpenAccount { .. } | Instruction::FreezeWallet { .. } => SCAN_COST,
             Instruction::PlaceOrder { time_in_force: TimeInForce::Fok, .. } => FILL_OR_KILL_COST,
-            Instruction::ApproveChange(_) => APPROVE_CHANGE_COST,
+            Instruction::ApproveChange(_) | Instruction::ApproveCapacity(_) => APPROVE_CHANGE_COST,
+            Instruction::ReservePaymentLog { max_step, .. }
+            | Instruction::ReleasePaymentLog { max_step, .. } => {
+                RESIZE_LOG_COST + PAGE_COST * u64::from(max_step)
+            }
             Instruction::AtomicBatch(_) => ATOMIC_BATCH_COST,
             _ => 0,
         };
-        length as u64 + SIGNATURE_COST * self.authorizations.len() as u64 + surcharge
+        let extension_cost = PAYMENT_ID_COST * self.body.get_identity().count_ids() as u64
+            + OPEN_SEQUENCE_COST * u64::from(self.body.opens_sequence());
+        length as u64 + extension_cost + SIGNATURE_COST * self.authorizations.len() as u64 + surcharge
     }
 
     /// Computes the cost bound by which a leader packs blocks. From rules version 2, a block costs at most the sum
     /// of its bounds and discard costs, plus [`EVENT_COST`] per order of an earlier block that it removes.
     pub fn compute_cost_bound(&self) -> u64 {
         const FEE_EVENT_COUNT: u64 = 1;
-        self.compute_static_cost() + EVENT_COST * (FEE_EVENT_COUNT + count_max_events(&self.body.instruction))
+        // An id adds `payment_recorded` or `payment_repeated`, and in a list also `payment_failed`.
+        let id_event_count = self.body.get_identity().count_ids() as u64
+            * match self.body.instruction {
+                Instruction::CancelPayments | Instruction::ImportPayments { .. } => 2,
+                _ => 1,
+            };
+        self.compute_static_cost()
+            + EVENT_COST * (FEE_EVENT_COUNT + id_event_count + count_max_events(&self.body.instruction))
     }
 }
 
@@ -70,7 +94,10 @@ fn count_max_events(instruction: &Instruction) -> u64 {
         | Instruction::SetTradeKey { .. }
         | Instruction::GrantTradeKey { .. }
         | Instruction::RevokeTradeKey { .. }
-        | Instruction::SetGuardians { .. } => 0,
+        | Instruction::ScheduleTimedCancel { .. }
+        | Instruction::CancelPayments
+        | Instruction::ImportPayments { .. } => 0,
+        Instruction::SetGuardians { guardians, .. } => (MAX_GUARDIANS + guardians.len()) as u64,
         Instruction::Mint { .. }
         | Instruction::Burn { .. }
         | Instruction::OpenAccount { .. }
@@ -87,11 +114,24 @@ fn count_max_events(instruction: &Instruction) -> u64 {
         | Instruction::RecoverWallet { .. }
         | Instruction::ExtendHold { .. }
         | Instruction::SetMarketStatus { .. }
+        | Instruction::PlaceTimedHold { .. }
+        | Instruction::ExtendTimedHold { .. }
+        | Instruction::SetAcceptance { .. }
+        | Instruction::ApproveCapacity(_)
+        | Instruction::SetRegistrar { .. }
+        | Instruction::RestrictOpening { .. }
         | Instruction::ReduceOrder { .. } => 1,
-        Instruction::Transfer { .. } | Instruction::OpenWallet { .. } => 2,
+        Instruction::Transfer { .. }
+        | Instruction::OpenWallet { .. }
+        | Instruction::RequestAcceptance { .. }
+        | Instruction::RejectHold { .. }
+        | Instruction::ReservePaymentLog { .. }
+        | Instruction::ReleasePaymentLog { .. } => 2,
         // At most a partial fill, a debit and a credit; an order that rests has had no partial fill.
         Instruction::PlaceOrder { .. }
         | Instruction::PlaceExpiringOrder { .. }
+        | Instruction::PlaceTimedOrder { .. }
+        | Instruction::AcceptHold { .. }
         | Instruction::CaptureHold { .. }
         | Instruction::CaptureHoldPart { .. }
         | Instruction::CaptureHoldWithReference { .. } => 3,

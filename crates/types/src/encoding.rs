@@ -78,6 +78,20 @@ pub(crate) fn append_encoded(buffer: &mut Vec<u8>, value: &impl BorshSerialize) 
     value.serialize(buffer).expect("writing to a Vec cannot fail");
 }
 
+/// Decodes a little-endian integer of at most 8 bytes.
+#[inline]
+pub(crate) fn decode_uint<const LENGTH: usize>(field: [u8; LENGTH]) -> u64 {
+    let mut bytes = [0; 8];
+    bytes[..LENGTH].copy_from_slice(&field);
+    u64::from_le_bytes(bytes)
+}
+
+/// Encodes the low `LENGTH` bytes of `value`.
+#[inline]
+pub(crate) fn encode_uint<const LENGTH: usize>(value: u64) -> [u8; LENGTH] {
+    *value.to_le_bytes().first_chunk().expect("LENGTH is at most 8")
+}
+
 /// Has the output of `hex::serialize`, which allocates and appends one character at a time.
 pub fn serialize_hex<const LENGTH: usize, S: serde::Serializer>(
     bytes: &[u8; LENGTH],

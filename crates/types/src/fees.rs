@@ -8,6 +8,8 @@ use crate::{AccountId, AssetId, Instruction, MarketId, RuleSet, TransactionBody}
 const BYTES_PER_FEE_UNIT: usize = 1024;
 const COSIGNERS_PER_FEE_UNIT: usize = 4;
 const PAYMENTS_PER_FEE_UNIT: usize = 8;
+const PAGES_PER_FEE_UNIT: u8 = 4;
+const ATTACHMENT_BYTES_PER_FEE_UNIT: usize = 256;
 
 impl Instruction {
     /// What `approve_change` adds to a transaction's multiple of `min_fee`.
@@ -36,22 +38,40 @@ impl TransactionBody {
         min_fee.saturating_mul(self.count_fee_units(rules_version).into())
     }
 
-    /// Returns the multiple of `min_fee` that a block of `rules_version` requires. It is below 70.
+    /// Returns the multiple of `min_fee` that a block of `rules_version` requires. It is below 90.
     pub fn count_fee_units(&self, rules_version: u8) -> u8 {
         if !RuleSet::from_version(rules_version).has_fee_units {
             return 1;
         }
         let body_length = 1 + borsh::object_length(self).expect("a body's length fits in usize");
-        let client_length = self.client_fields.map_or(0, |fields| size_of_val(&fields));
-        let length = body_length + client_length + (1 + self.cosigners.len()) * size_of::<Authorization>();
+        let client_length = self.get_encoded_client_fields().map_or(0, |fields| size_of_val(&fields));
+        let (extension_length, extension_units) = self.extension.as_deref().map_or((0, 0), |extension| {
+            let attachment_length =
+                extension.attachment.as_ref().map_or(0, |attachment| attachment.get_ciphertext().len());
+            let length = borsh::object_length(extension).expect("a body's length fits in usize");
+            (length, usize::from(self.opens_sequence()) + attachment_length / ATTACHMENT_BYTES_PER_FEE_UNIT)
+        });
+        let length = body_length
+            + client_length
+            + extension_length
+            + (1 + self.cosigners.len()) * size_of::<Authorization>();
         let surcharge = match self.instruction {
-            Instruction::ApproveChange(_) => Instruction::APPROVE_CHANGE_FEE_UNITS,
+            Instruction::ApproveChange(_) | Instruction::ApproveCapacity(_) => {
+                Instruction::APPROVE_CHANGE_FEE_UNITS
+            }
+            Instruction::CancelPayments | Instruction::ImportPayments { .. } => {
+                (self.get_identity().count_ids() / PAYMENTS_PER_FEE_UNIT) as u8
+            }
+            Instruction::ReservePaymentLog { max_step, .. }
+            | Instruction::ReleasePaymentLog { max_step, .. } => max_step / PAGES_PER_FEE_UNIT,
             Instruction::FreezeWallet { .. } => Instruction::FREEZE_WALLET_FEE_UNITS,
             Instruction::TransferBatch { ref payments, .. } => (payments.len() / PAYMENTS_PER_FEE_UNIT) as u8,
             Instruction::AtomicBatch(_) => 1,
             _ => 0,
         };
-        (1 + length / BYTES_PER_FEE_UNIT + self.cosigners.len() / COSIGNERS_PER_FEE_UNIT) as u8 + surcharge
+        (1 + length / BYTES_PER_FEE_UNIT + self.cosigners.len() / COSIGNERS_PER_FEE_UNIT + extension_units)
+            as u8
+            + surcharge
     }
 
     /// Whether `envelope.fee` is the one that an exit and a trade key need: `min_fee`, or from version 4 the required fee.
@@ -99,7 +119,9 @@ impl TransactionBody {
                     self.count_fee_units(LATEST_RULES_VERSION) <= MAX_UNPAID_CANCEL_FEE_UNITS
                         && has_order(client_order_id)
                 }
-                Instruction::ReplaceQuotes { ref quotes, .. } => quotes.is_empty() && seat.order_count > 0,
+                Instruction::ReplaceQuotes { ref quotes, .. } => {
+                    quotes.is_empty() && seat.get_order_count() > 0
+                }
                 Instruction::Withdraw { account, amount, .. } => {
                     let free = match get_own_asset(account) {
                         Some(asset) if seat.is_asset_frozen(market, asset) => 0,
@@ -173,7 +195,9 @@ mod tests {
     #[test]
     fn an_unpaid_exit_is_admissible_only_if_it_uses_up_an_order_or_funds() {
         let market = Market { base_asset: AssetId(1), quote_asset: AssetId(0), ..Market::default() };
-        let seat = Seat { order_count: 1, base_free: 100, quote_free: 100, ..Seat::default() };
+        let mut seat = Seat::default();
+        (seat.base_free, seat.quote_free) = (100, 100);
+        seat.set_order_count(1);
         let withdraw =
             |account, amount| Instruction::Withdraw { market: MARKET, account: AccountId(account), amount };
         let cancel = |client_order_id| Instruction::CancelOrder { market: MARKET, client_order_id };
@@ -201,6 +225,7 @@ mod tests {
         assert!(is_admissible(&build_body(31, build_replace(0)), &seat));
         assert!(!is_admissible(&build_body(0, build_replace(0)), &Seat::default()));
         assert!(!is_admissible(&build_body(0, withdraw(1, 0)), &Seat::default()));
-        assert!(!is_admissible(&build_body(0, withdraw(1, 100)), &Seat { is_base_frozen: 1, ..seat }));
+        seat.is_base_frozen = 1;
+        assert!(!is_admissible(&build_body(0, withdraw(1, 100)), &seat));
     }
 }

@@ -4,7 +4,7 @@
 //!
 //! - Definition: `docs/specification.md`, sections 3 to 5, and the differences in section 8.
 //! - `crates/types/src`: `instruction.rs` (variant, resources\*, reference\*, trade key, first rules version),
-//!   `cost.rs`\*, `fees.rs`, and `receipt.rs` for a code or event.
+//!   `cost.rs`\*, `fees.rs`, `payment_id.rs`, and `receipt.rs` for a code or event.
 //! - Primary: `crates/ledger/src/programs/mod.rs`\* and the program beside it, `crates/ledger/src/excerpt.rs` if it
 //!   reads undeclared records, `crates/executor/src/accesses.rs`\*.
 //! - Auditor: `crates/auditor`, from the specification alone, by an author who has not read the primary.
@@ -20,7 +20,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::batch::{AtomicInstructions, MAX_PAYMENTS, Payment};
-use crate::{AccountId, AssetId, ChangeApproval, MarketId, PublicKey, ShortList, Slot, WalletId};
+use crate::capacity::CapacityApproval;
+use crate::payment_id::MAX_PAYMENT_IDS;
+use crate::{
+    AccountId, AssetId, ChangeApproval, MarketId, PublicKey, Reason, ShortList, Slot, TermsHash, WalletId,
+};
 
 pub const MAX_REFERENCE_BYTES: usize = 64;
 /// The limit before rules version 3.
@@ -308,6 +312,74 @@ pub enum Instruction {
         market: MarketId,
         is_cancel_only: bool,
     },
+    PlaceTimedHold {
+        leg: Leg,
+        deadline_ms: u64,
+        reference: Reference,
+    },
+    ExtendTimedHold {
+        from: AccountId,
+        to: AccountId,
+        hold_id: u64,
+        added_amount: u64,
+        deadline_ms: u64,
+    },
+    PlaceTimedOrder {
+        market: MarketId,
+        quote: Quote,
+        time_in_force: TimeInForce,
+        self_trade: SelfTrade,
+        deadline_ms: u64,
+    },
+    ScheduleTimedCancel {
+        market: MarketId,
+        deadline_ms: u64,
+    },
+    RequestAcceptance {
+        leg: Leg,
+        deadline_ms: u64,
+        reference: Reference,
+    },
+    AcceptHold {
+        from: AccountId,
+        to: AccountId,
+        hold_id: u64,
+        terms_hash: TermsHash,
+        reference: Reference,
+    },
+    RejectHold {
+        from: AccountId,
+        to: AccountId,
+        hold_id: u64,
+        terms_hash: TermsHash,
+        reason: Reason,
+    },
+    SetAcceptance {
+        requires_acceptance: bool,
+    },
+    ReservePaymentLog {
+        account: AccountId,
+        page_count: u32,
+        max_step: u8,
+        max_deposit: u64,
+    },
+    ReleasePaymentLog {
+        account: AccountId,
+        page_count: u32,
+        max_step: u8,
+    },
+    CancelPayments,
+    ImportPayments {
+        terms_hashes: ShortList<TermsHash, MAX_PAYMENT_IDS, 0>,
+    },
+    ApproveCapacity(Box<CapacityApproval>),
+    SetRegistrar {
+        wallet: WalletId,
+        is_registrar: bool,
+    },
+    RestrictOpening {
+        is_opening_restricted: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -330,7 +402,16 @@ impl Instruction {
             reads.iter().for_each(|resource| visit(*resource, Access::Read));
         };
         match *self {
-            Self::Noop | Self::RotateKey { .. } | Self::SetTradeKey { .. } | Self::AtomicBatch(_) => {}
+            Self::Noop
+            | Self::RotateKey { .. }
+            | Self::SetTradeKey { .. }
+            | Self::AtomicBatch(_)
+            | Self::CancelPayments
+            | Self::ImportPayments { .. } => {}
+            Self::ReservePaymentLog { account, .. } | Self::ReleasePaymentLog { account, .. } => {
+                declare(&[Resource::REGISTRY, Account(account)], &[])
+            }
+            Self::SetRegistrar { wallet, .. } => declare(&[Resource::REGISTRY, Wallet(wallet)], &[]),
             Self::TransferBatch { from, .. } => declare(&[Account(from)], &[]),
             Self::Transfer { leg, .. } => declare(&[Account(leg.from), Account(leg.to)], &[]),
             Self::Settle { ref legs, .. } => {
@@ -346,6 +427,9 @@ impl Instruction {
             | Self::CreateFreezableAsset { .. }
             | Self::SetGuardians { .. }
             | Self::GrantTradeKey { .. }
+            | Self::SetAcceptance { .. }
+            | Self::ApproveCapacity(_)
+            | Self::RestrictOpening { .. }
             | Self::RevokeTradeKey { .. } => {
                 declare(&[Resource::REGISTRY], &[]);
             }
@@ -366,14 +450,21 @@ impl Instruction {
             | Self::CancelOrder { market, .. }
             | Self::ReplaceQuotes { market, .. }
             | Self::SetMarketStatus { market, .. }
+            | Self::PlaceTimedOrder { market, .. }
+            | Self::ScheduleTimedCancel { market, .. }
             | Self::ScheduleCancel { market, .. } => declare(&[Market(market)], &[]),
             Self::PlaceHold { leg: Leg { from, to, .. }, .. }
+            | Self::PlaceTimedHold { leg: Leg { from, to, .. }, .. }
+            | Self::RequestAcceptance { leg: Leg { from, to, .. }, .. }
             | Self::ExtendHold { from, to, .. }
+            | Self::ExtendTimedHold { from, to, .. }
+            | Self::RejectHold { from, to, .. }
             | Self::VoidHold { from, to, .. } => {
                 declare(&[Resource::HOLDS, Account(from)], &[Account(to)]);
             }
             Self::CaptureHold { from, to, .. }
             | Self::CaptureHoldWithReference { from, to, .. }
+            | Self::AcceptHold { from, to, .. }
             | Self::CaptureHoldPart { from, to, .. } => {
                 declare(&[Resource::HOLDS, Account(from), Account(to)], &[])
             }
@@ -404,10 +495,25 @@ impl Instruction {
             | Self::RevokeTradeKey { .. }
             | Self::FreezeWallet { .. }
             | Self::TransferBatch { .. }
-            | Self::AtomicBatch(_)
             | Self::ExtendHold { .. }
             | Self::CaptureHoldPart { .. }
             | Self::SetMarketStatus { .. } => 5,
+            Self::AtomicBatch(parts) => parts.iter().map(Self::get_min_rules_version).fold(5, u8::max),
+            Self::PlaceTimedHold { .. }
+            | Self::ExtendTimedHold { .. }
+            | Self::PlaceTimedOrder { .. }
+            | Self::ScheduleTimedCancel { .. }
+            | Self::RequestAcceptance { .. }
+            | Self::AcceptHold { .. }
+            | Self::RejectHold { .. }
+            | Self::SetAcceptance { .. }
+            | Self::ReservePaymentLog { .. }
+            | Self::ReleasePaymentLog { .. }
+            | Self::CancelPayments
+            | Self::ImportPayments { .. }
+            | Self::ApproveCapacity(_)
+            | Self::SetRegistrar { .. }
+            | Self::RestrictOpening { .. } => 7,
             _ if self.get_reference().len() > MAX_SHORT_REFERENCE_BYTES => 3,
             _ => 1,
         }
@@ -436,6 +542,8 @@ impl Instruction {
                     | Self::CancelOrder { .. }
                     | Self::ReplaceQuotes { .. }
                     | Self::ScheduleCancel { .. }
+                    | Self::PlaceTimedOrder { .. }
+                    | Self::ScheduleTimedCancel { .. }
             )
         })
     }
@@ -446,6 +554,9 @@ impl Instruction {
             Self::Transfer { reference, .. }
             | Self::Settle { reference, .. }
             | Self::PlaceHold { reference, .. }
+            | Self::PlaceTimedHold { reference, .. }
+            | Self::RequestAcceptance { reference, .. }
+            | Self::AcceptHold { reference, .. }
             | Self::CaptureHoldPart { reference, .. }
             | Self::CaptureHoldWithReference { reference, .. } => reference,
             Self::Noop
@@ -479,7 +590,19 @@ impl Instruction {
             | Self::TransferBatch { .. }
             | Self::AtomicBatch(_)
             | Self::ExtendHold { .. }
-            | Self::SetMarketStatus { .. } => &[],
+            | Self::SetMarketStatus { .. }
+            | Self::ExtendTimedHold { .. }
+            | Self::PlaceTimedOrder { .. }
+            | Self::ScheduleTimedCancel { .. }
+            | Self::RejectHold { .. }
+            | Self::SetAcceptance { .. }
+            | Self::ReservePaymentLog { .. }
+            | Self::ReleasePaymentLog { .. }
+            | Self::CancelPayments
+            | Self::ImportPayments { .. }
+            | Self::ApproveCapacity(_)
+            | Self::SetRegistrar { .. }
+            | Self::RestrictOpening { .. } => &[],
         }
     }
 }

@@ -4,18 +4,23 @@
 pub mod batch;
 pub mod block;
 pub mod block_time;
+pub mod capacity;
 pub mod catalog;
 pub mod confirmation;
 pub mod cost;
 mod encoding;
+mod expiry;
+pub mod extension;
 mod fees;
 pub mod genesis;
 pub mod governance;
+pub mod hold;
 pub mod ids;
 pub mod instruction;
 pub mod limits;
 pub mod masked_state;
 pub mod merkle;
+pub mod payment_id;
 mod policy;
 pub mod predecessor;
 pub mod receipt;
@@ -25,18 +30,21 @@ pub mod sequence;
 pub mod signing;
 pub mod state;
 pub mod tables;
+pub mod temporary_sequence;
 pub mod transaction;
 pub mod validator_set;
 
 pub use block::{Block, BlockError, BlockHeader, BlockResult, ExecutedBlock, PayloadBuilder};
 pub use confirmation::{Confirmation, QuorumSignature, SignerSet, Vote};
 pub use encoding::{ListTooLong, ShortList};
+pub use expiry::{BlockClock, Expiry};
 pub use genesis::{Genesis, SignatureScheme, ValidatorInfo};
 pub use governance::{ChangeApproval, GenesisValidators, Governance};
 pub use ids::{
     AccountId, AssetId, BlockId, ChainId, Hash, MarketId, Slot, TransactionId, ValidatorId, WalletId,
 };
 pub use instruction::{Funding, Instruction, Leg, Quote, Reference, Resource, SelfTrade, Side, TimeInForce};
+pub use payment_id::{Identity, LogPosition, PaymentId, Reason, TermsHash};
 pub use receipt::{Code, Event, ReceiptList, ReceiptView};
 pub use receipt_proof::{ReceiptProof, ReceiptSubtree};
 pub use rule_set::RuleSet;

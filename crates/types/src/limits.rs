@@ -10,6 +10,8 @@ const HOLD_FEE_THRESHOLD: usize = 1 << 18;
 const TABLE_FEE_STEP: usize = 1 << 19;
 /// The maximum distance from a block's slot to the `expiry_slot` of a hold that it places: 31 days at 10 ms.
 pub const MAX_HOLD_LIFETIME_SLOTS: u64 = 1 << 28;
+/// A timed hold counts this many milliseconds as one slot, in its lifetime limit and in the hold fee.
+pub const HOLD_MS_PER_SLOT: u64 = 10;
 /// The maximum number of markets.
 pub const MAX_MARKETS: usize = 1024;
 /// The number of resting orders at which a market is full.

@@ -16,7 +16,8 @@ pub struct Policy {
     pub threshold: u8,
     guardian_count: u8,
     requires_approval: u8,
-    padding: u8,
+    /// `requires_acceptance:u1 || is_registrar:u1`.
+    flags: u8,
     guardians: [WalletId; MAX_GUARDIANS],
 }
 
@@ -43,6 +44,9 @@ impl PolicyProof {
 }
 
 impl Policy {
+    const ACCEPTANCE_BIT: u8 = 1;
+    const REGISTRAR_BIT: u8 = 2;
+
     /// Builds the record. Panics if there are more than [`MAX_GUARDIANS`].
     pub fn new(guardians: &[WalletId], threshold: u8, requires_approval: bool) -> Self {
         let (guardian_count, requires_approval) = (guardians.len() as u8, requires_approval.into());
@@ -59,6 +63,29 @@ impl Policy {
     /// Whether the guardians must approve every transaction that the wallet signs.
     pub fn requires_approval(&self) -> bool {
         self.requires_approval != 0
+    }
+
+    /// Whether a credit from another wallet needs the wallet's acceptance.
+    pub fn requires_acceptance(&self) -> bool {
+        self.flags & Self::ACCEPTANCE_BIT != 0
+    }
+
+    /// Whether the wallet may open records while the operator restricts that.
+    pub fn is_registrar(&self) -> bool {
+        self.flags & Self::REGISTRAR_BIT != 0
+    }
+
+    /// Returns this policy with the two flags replaced.
+    pub fn with_flags(self, requires_acceptance: bool, is_registrar: bool) -> Self {
+        let flags = (Self::ACCEPTANCE_BIT * u8::from(requires_acceptance))
+            | (Self::REGISTRAR_BIT * u8::from(is_registrar));
+        Self { flags, ..self }
+    }
+
+    /// Whether `wallet`, which has this policy, accepts `body`. A wallet without a policy has the default one.
+    pub fn is_accepted_in(&self, wallet: WalletId, body: &TransactionBody) -> bool {
+        self.is_approved_in(body)
+            || body.is_authorized_by(wallet) && !(self.requires_acceptance() && self.guardian_count > 0)
     }
 
     /// Whether `threshold` guardians authorize `body`.

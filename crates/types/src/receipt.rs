@@ -5,7 +5,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::append_encoded;
-use crate::{AccountId, AssetId, MarketId, Side, Slot, TransactionId, WalletId};
+use crate::{
+    AccountId, AssetId, MarketId, PaymentId, Reason, Side, Slot, TermsHash, TransactionId, WalletId,
+};
 
 /// The length of a receipt without events.
 pub const RECEIPT_HEADER_BYTES: usize = 40;
@@ -36,6 +38,7 @@ pub enum Code {
     UnknownSigner = 6,
     UnauthorizedKey = 7,
     WrongNonce = 8,
+    SequenceTooLong = 9,
     InvalidFeeAccount = 100,
     InsufficientFeeFunds = 101,
     UndeclaredResource = 102,
@@ -66,6 +69,16 @@ pub enum Code {
     OrderExpired = 127,
     ChangePending = 128,
     CancelOnly = 129,
+    DuplicatePayment = 130,
+    PaymentConflict = 131,
+    PaymentCancelled = 132,
+    PositionEvicted = 133,
+    InvalidPosition = 134,
+    NoPaymentLog = 135,
+    AcceptanceRequired = 136,
+    WrongHoldKind = 137,
+    CapacityExhausted = 138,
+    EarlierFailure = 139,
     // A client's name for a failure of a later rules version. It has no wire value.
     #[serde(other)]
     #[schemars(skip)]
@@ -222,6 +235,75 @@ pub enum Event {
     MarketStatusSet {
         market: MarketId,
         is_cancel_only: bool,
+    },
+    TimedHoldPlaced {
+        from: AccountId,
+        to: AccountId,
+        hold_id: u64,
+        amount: u64,
+        deadline_ms: u64,
+    },
+    /// It has the hold's values after the change.
+    TimedHoldChanged {
+        from: AccountId,
+        to: AccountId,
+        hold_id: u64,
+        amount: u64,
+        deadline_ms: u64,
+    },
+    AcceptanceRequested {
+        from: AccountId,
+        to: AccountId,
+        hold_id: u64,
+        terms_hash: TermsHash,
+    },
+    HoldRejected {
+        from: AccountId,
+        to: AccountId,
+        hold_id: u64,
+        reason: Reason,
+    },
+    AcceptanceSet {
+        wallet: WalletId,
+        requires_acceptance: bool,
+    },
+    GuardiansChanged {
+        wallet: WalletId,
+        guardian: WalletId,
+        is_added: bool,
+    },
+    PaymentRecorded {
+        wallet: WalletId,
+        index: u64,
+        payment_id: PaymentId,
+        terms_hash: TermsHash,
+        #[borsh(serialize_with = "Code::write_number", deserialize_with = "Code::read_number")]
+        code: Code,
+    },
+    /// It describes the id's earlier record.
+    PaymentRepeated {
+        wallet: WalletId,
+        index: u64,
+        height: u64,
+        #[borsh(serialize_with = "Code::write_number", deserialize_with = "Code::read_number")]
+        code: Code,
+    },
+    /// It has the log's values after the change.
+    PaymentLogResized {
+        wallet: WalletId,
+        page_count: u32,
+        first_index: u64,
+        deposit: u64,
+    },
+    CapacitySet {
+        number: u32,
+    },
+    RegistrarSet {
+        wallet: WalletId,
+        is_registrar: bool,
+    },
+    OpeningRestricted {
+        is_opening_restricted: bool,
     },
 }
 

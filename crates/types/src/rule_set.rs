@@ -37,6 +37,10 @@ pub struct RuleSet {
     pub skips_quotes: bool,
     /// The maximum number of stale orders that a post-only order expires.
     pub max_post_only_steps: usize,
+    /// The limits record bounds the growth of the tables, and can restrict who opens records.
+    pub has_capacities: bool,
+    /// `set_guardians` emits `guardians_changed`.
+    pub has_guardian_events: bool,
 }
 
 const VERSION_1: RuleSet = RuleSet {
@@ -57,6 +61,8 @@ const VERSION_1: RuleSet = RuleSet {
     has_eviction: false,
     skips_quotes: false,
     max_post_only_steps: 0,
+    has_capacities: false,
+    has_guardian_events: false,
 };
 
 const VERSION_2: RuleSet = RuleSet {
@@ -97,7 +103,10 @@ const VERSION_6: RuleSet = RuleSet {
     ..VERSION_5
 };
 
-static RULE_SETS: [RuleSet; 6] = [VERSION_1, VERSION_2, VERSION_3, VERSION_4, VERSION_5, VERSION_6];
+const VERSION_7: RuleSet = RuleSet { has_capacities: true, has_guardian_events: true, ..VERSION_6 };
+
+static RULE_SETS: [RuleSet; 7] =
+    [VERSION_1, VERSION_2, VERSION_3, VERSION_4, VERSION_5, VERSION_6, VERSION_7];
 
 impl RuleSet {
     /// The highest rules version that the primary executor implements. Nodes may support a lower one.

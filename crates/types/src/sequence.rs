@@ -4,7 +4,7 @@ use bytemuck::{Pod, Zeroable};
 
 use crate::merkle::MerklePath;
 use crate::state::{StateCommitment, TableCommitment, Wallet};
-use crate::{Envelope, Hash, Instruction, PublicKey, Resource, RuleSet, TransactionBody, WalletId};
+use crate::{Envelope, Hash, Identity, Instruction, PublicKey, Resource, RuleSet, TransactionBody, WalletId};
 
 /// The first rules version with trade nonces.
 pub const TRADE_NONCE_RULES_VERSION: u8 = 5;
@@ -48,7 +48,7 @@ impl From<WalletId> for SequenceId {
 }
 
 impl Envelope {
-    /// Returns the sequence of `nonce`.
+    /// Returns the sequence of `nonce`, unless the transaction has a temporary sequence.
     #[inline]
     pub fn get_sequence(&self) -> SequenceId {
         SequenceId::from_nonce(self.wallet, self.nonce)
@@ -87,7 +87,7 @@ impl TradeSequence {
     }
 }
 
-/// Computes the root in `commit(holds)` from that of the holds' leaves.
+/// Computes the root in `commit(holds)` from the result of [`crate::tables::wrap_extension_tables`].
 pub fn wrap_holds_root(holds_root: Hash, trade_sequences: TableCommitment) -> Hash {
     match trade_sequences.length {
         0 => holds_root,
@@ -106,7 +106,7 @@ pub struct TradeSequenceProof {
     pub path: MerklePath,
     /// The number of trade sequences.
     pub table_length: u32,
-    /// The root of the holds' leaves.
+    /// The root of the holds' leaves, with the extension tables hashed into it.
     pub holds_root: Hash,
 }
 
@@ -124,7 +124,9 @@ impl TransactionBody {
     /// Whether a block of `rules_version` takes the nonce as a trade nonce.
     #[inline]
     pub fn has_trade_nonce(&self, rules_version: u8) -> bool {
-        is_trade_nonce(self.envelope.nonce) && RuleSet::from_version(rules_version).has_trade_nonces
+        is_trade_nonce(self.envelope.nonce)
+            && self.get_temporary_sequence().is_none()
+            && RuleSet::from_version(rules_version).has_trade_nonces
     }
 
     /// Returns the lowest rules version that can execute the transaction. Before version 5, a trade nonce is
@@ -153,7 +155,10 @@ impl TransactionBody {
     ) -> bool {
         self.instruction.permits_trade_key()
             && self.has_exact_fee(rules_version, min_fee)
-            && self.has_trade_nonce(rules_version) == is_granted()
+            && matches!(self.get_identity(), Identity::None)
+            && self.get_attachment().is_none()
+            && (self.has_trade_nonce(rules_version) || self.get_temporary_sequence().is_some())
+                == is_granted()
     }
 
     /// Whether `key` may sign this body for `sender`.

@@ -6,10 +6,15 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytemuck::{Pod, Zeroable};
 
+pub use crate::capacity::Limits;
+use crate::encoding::{decode_uint, encode_uint};
+pub use crate::hold::{Hold, HoldTerms};
+pub use crate::payment_id::{PaymentLog, PaymentPage, PaymentRecord};
 pub use crate::policy::{Policy, PolicyProof};
 pub use crate::sequence::TradeSequence;
 pub use crate::tables::{StateDelta, StateTables};
-use crate::{AccountId, AssetId, Hash, MarketId, PublicKey, Side, Slot, WalletId};
+pub use crate::temporary_sequence::TemporarySequence;
+use crate::{AccountId, AssetId, BlockClock, Expiry, Hash, MarketId, PublicKey, Side, WalletId};
 
 const _: () = assert!(cfg!(target_endian = "little"), "records are encoded in native byte order");
 
@@ -83,17 +88,6 @@ pub struct Asset {
     pub symbol: [u8; 16],
 }
 
-/// A hold. It is vacant if `amount` is 0.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
-#[repr(C)]
-pub struct Hold {
-    pub from: AccountId,
-    pub to: AccountId,
-    pub hold_id: u64,
-    pub amount: u64,
-    pub expiry_slot: Slot,
-}
-
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable, BorshSerialize, BorshDeserialize)]
 #[repr(C)]
 pub struct Market {
@@ -108,44 +102,63 @@ pub struct Market {
 impl Market {
     #[inline]
     pub fn get_next_sequence(&self) -> u64 {
-        decode_u56(self.next_sequence)
+        decode_uint(self.next_sequence)
     }
 
     /// `sequence` is below 2^56.
     #[inline]
     pub fn set_next_sequence(&mut self, sequence: u64) {
-        self.next_sequence = encode_u56(sequence);
+        self.next_sequence = encode_uint(sequence);
     }
-}
-
-#[inline]
-fn decode_u56(field: [u8; 7]) -> u64 {
-    let mut bytes = [0; 8];
-    bytes[..7].copy_from_slice(&field);
-    u64::from_le_bytes(bytes)
-}
-
-#[inline]
-fn encode_u56(value: u64) -> [u8; 7] {
-    let [field @ .., _] = value.to_le_bytes();
-    field
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
 pub struct Seat {
     pub wallet: WalletId,
-    pub order_count: u16,
+    /// `order_count:u15 || is_timed:u1`.
+    pub count_field: u16,
     pub is_base_frozen: u8,
     pub is_quote_frozen: u8,
     pub base_free: u64,
     pub base_locked: u64,
     pub quote_free: u64,
     pub quote_locked: u64,
-    pub cancel_at_slot: Slot,
+    pub cancel_field: u64,
 }
 
 impl Seat {
+    const TIMED_BIT: u16 = 1 << 15;
+
+    /// Builds a seat without funds.
+    pub fn new(wallet: WalletId) -> Self {
+        Self { wallet, ..Self::default() }
+    }
+
+    #[inline]
+    pub fn get_order_count(&self) -> u16 {
+        self.count_field & !Self::TIMED_BIT
+    }
+
+    /// `order_count` is below 2^15.
+    #[inline]
+    pub fn set_order_count(&mut self, order_count: u16) {
+        self.count_field = self.count_field & Self::TIMED_BIT | order_count;
+    }
+
+    /// Returns the `cancel_at_slot` or the deadline, if the seat has one.
+    #[inline]
+    pub fn get_scheduled_cancel(&self) -> Option<Expiry> {
+        Expiry::from_field(self.cancel_field, self.count_field & Self::TIMED_BIT != 0).to_nonzero()
+    }
+
+    /// Stores `expiry` with its unit. A value of 0 is the same as `None`.
+    pub fn set_scheduled_cancel(&mut self, expiry: Option<Expiry>) {
+        let is_timed = expiry.and_then(Expiry::to_nonzero).is_some_and(Expiry::is_timed);
+        self.count_field = self.get_order_count() | if is_timed { Self::TIMED_BIT } else { 0 };
+        self.cancel_field = expiry.map_or(0, Expiry::get_value);
+    }
+
     /// Whether either asset is frozen, so that the seat cannot trade.
     #[inline]
     pub fn is_frozen(&self) -> bool {
@@ -157,9 +170,10 @@ impl Seat {
         0 != if asset == market.base_asset { self.is_base_frozen } else { self.is_quote_frozen }
     }
 
-    /// Whether the scheduled cancel is due in `slot`. From rules version 2, the seat is then suspended.
-    pub fn is_cancel_due(&self, slot: Slot) -> bool {
-        (1..=slot.0).contains(&self.cancel_at_slot.0)
+    /// Whether the scheduled cancel is due in the block of `clock`. From rules version 2, the seat is then suspended.
+    #[inline]
+    pub fn is_cancel_due(&self, clock: BlockClock) -> bool {
+        self.get_scheduled_cancel().is_some_and(|expiry| expiry.is_due(clock))
     }
 }
 
@@ -173,26 +187,41 @@ pub struct Order {
     pub client_order_id: u64,
     pub seat: u32,
     pub wallet: WalletId,
-    pub side: u8,
-    pub expiry_slot: [u8; 7],
+    /// `side:u7 || is_timed:u1`.
+    pub side_field: u8,
+    pub expiry_field: [u8; 7],
 }
 
 impl Order {
-    pub const MAX_EXPIRY_SLOT: Slot = Slot((1 << 56) - 1);
+    /// The highest `expiry_slot` or deadline.
+    pub const MAX_EXPIRY_VALUE: u64 = (1 << 56) - 1;
+    const TIMED_BIT: u8 = 1 << 7;
 
-    /// Returns the last slot in which the order can be filled, if it has one.
+    /// Builds the order of `quote` in the seat at index `seat`, with `sequence` 0 and no expiry.
     #[inline]
-    pub fn get_expiry_slot(&self) -> Option<Slot> {
-        Some(Slot(decode_u56(self.expiry_slot))).filter(|slot| slot.0 != 0)
+    pub fn new(seat: u32, wallet: WalletId, quote: &crate::Quote) -> Self {
+        let crate::Quote { client_order_id, side, price, quantity } = *quote;
+        Self { price, quantity, client_order_id, seat, wallet, side_field: side as u8, ..Self::default() }
     }
 
-    /// `slot` is at most [`Self::MAX_EXPIRY_SLOT`].
-    pub fn set_expiry_slot(&mut self, slot: Option<Slot>) {
-        self.expiry_slot = encode_u56(slot.unwrap_or_default().0);
+    /// Returns the `expiry_slot` or the deadline, if the order has one.
+    #[inline]
+    pub fn get_expiry(&self) -> Option<Expiry> {
+        Expiry::from_field(decode_uint(self.expiry_field), self.side_field & Self::TIMED_BIT != 0)
+            .to_nonzero()
     }
 
+    /// Stores `expiry`, whose value is from 1 to [`Self::MAX_EXPIRY_VALUE`], with its unit.
+    #[inline]
+    pub fn set_expiry(&mut self, expiry: Option<Expiry>) {
+        self.side_field =
+            self.get_side() as u8 | if expiry.is_some_and(Expiry::is_timed) { Self::TIMED_BIT } else { 0 };
+        self.expiry_field = encode_uint(expiry.map_or(0, Expiry::get_value));
+    }
+
+    #[inline]
     pub fn get_side(&self) -> Side {
-        if self.side == Side::Buy as u8 { Side::Buy } else { Side::Sell }
+        if self.side_field & !Self::TIMED_BIT == Side::Buy as u8 { Side::Buy } else { Side::Sell }
     }
 }
 
@@ -253,7 +282,7 @@ pub struct TableCommitment {
 }
 
 /// The preimage of `state_hash`. The roots of `assets`, `holds` and `markets` also cover the governance record, the
-/// trade sequences and the policies.
+/// extension tables and the trade sequences, and the policies.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct StateCommitment {
     pub global: Global,

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use bytemuck::Pod;
 
-use crate::state::{Global, Market, MarketDelta, MarketTables, TableDelta};
-use crate::{Governance, ScheduledSet};
+use crate::state::{Global, Market, MarketDelta, MarketTables, TableCommitment, TableDelta};
+use crate::{Governance, Hash, ScheduledSet};
 
 /// Expands the macro `$callback` with each global table as `(variant, field, record, first snapshot version)`.
 #[macro_export]
@@ -21,6 +21,12 @@ macro_rules! list_global_tables {
             (Holds, holds, $crate::state::Hold, 1)
             (Policies, policies, $crate::state::Policy, 2)
             (TradeSequences, trade_sequences, $crate::state::TradeSequence, 3)
+            (Limits, limits, $crate::state::Limits, 4)
+            (HoldTerms, hold_terms, $crate::state::HoldTerms, 4)
+            (TemporarySequences, temporary_sequences, $crate::state::TemporarySequence, 4)
+            (PaymentLogs, payment_logs, $crate::state::PaymentLog, 4)
+            (PaymentPages, payment_pages, $crate::state::PaymentPage, 4)
+            (PaymentRecords, payment_records, $crate::state::PaymentRecord, 4)
         }
     };
 }
@@ -114,6 +120,34 @@ macro_rules! define_tables {
 }
 
 list_global_tables!(define_tables);
+
+impl TableId {
+    /// The extension tables, in the order in which [`wrap_extension_tables`] takes them.
+    pub const EXTENSIONS: [Self; 6] = [
+        Self::Limits,
+        Self::HoldTerms,
+        Self::TemporarySequences,
+        Self::PaymentLogs,
+        Self::PaymentPages,
+        Self::PaymentRecords,
+    ];
+
+    /// Whether a record's leaf is the record itself. Otherwise it is the hash of the padded record, or `ZERO`.
+    pub const fn has_plain_leaves(self) -> bool {
+        self.get_record_size() == size_of::<Hash>()
+    }
+}
+
+/// Hashes the commitments of [`TableId::EXTENSIONS`] into the root of the holds' leaves.
+pub fn wrap_extension_tables(
+    holds_root: Hash,
+    extensions: &[TableCommitment; TableId::EXTENSIONS.len()],
+) -> Hash {
+    match extensions.iter().all(|table| table.length == 0) {
+        true => holds_root,
+        false => Hash::digest(&[b"mesa-extensions", &holds_root.0, bytemuck::cast_slice(extensions)]),
+    }
+}
 
 /// The latest snapshot version.
 pub const MAX_SNAPSHOT_VERSION: u32 = TableId::ALL[TableId::ALL.len() - 1].get_snapshot_version();

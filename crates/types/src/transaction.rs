@@ -4,15 +4,17 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Buf;
 
 use crate::encoding::append_encoded;
+use crate::extension::BodyExtension;
 use crate::instruction::Access;
 use crate::{
-    AccountId, ChainId, Instruction, ListTooLong, PublicKey, Resource, ShortList, Signature, Slot,
+    AccountId, ChainId, Expiry, Instruction, ListTooLong, PublicKey, Resource, ShortList, Signature, Slot,
     TransactionId, WalletId,
 };
 
-/// The first transaction format version. A sponsor adds 1 to it, and [`ClientFields`] add 2.
+/// The first transaction format version. A sponsor adds 1 to it, [`ClientFields`] add 2, and a [`BodyExtension`] 2 more.
 pub const TRANSACTION_VERSION: u8 = 1;
-const MAX_TRANSACTION_VERSION: u8 = 4;
+const MAX_TRANSACTION_VERSION: u8 = 6;
+const FIRST_EXTENDED_VERSION: u8 = 5;
 /// The maximum number of signers, the sender included.
 pub const MAX_SIGNERS: usize = 32;
 /// The maximum length of a well-formed transaction.
@@ -21,10 +23,10 @@ pub const MAX_TRANSACTION_BYTES: usize = 8192;
 const ENVELOPE_END: usize = 33;
 
 fn has_sponsor(version: u8) -> bool {
-    matches!(version, 2 | 4)
+    matches!(version, 2 | 4 | 6)
 }
 
-/// The end of a body of version 3 or 4. It has no effect on execution.
+/// What follows the instruction from version 3. It has no effect on execution.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(C, packed)]
 pub struct ClientFields {
@@ -41,7 +43,8 @@ pub struct Envelope {
     pub wallet: WalletId,
     /// Must equal the sender's nonce.
     pub nonce: u64,
-    /// The last slot in which the transaction can apply.
+    /// The last slot in which the transaction can apply. From version 5, it holds `deadline_ms` instead, so a reader of
+    /// other clients' transactions uses [`TransactionBody::get_expiry`] or [`Transaction::peek_expiry`].
     pub expiry_slot: Slot,
     /// The fee in minor units of asset 0.
     pub fee: u64,
@@ -80,9 +83,12 @@ pub struct TransactionBody {
     pub reads: ShortList<Resource, 255>,
     /// What the transaction does.
     pub instruction: Instruction,
-    /// Present in versions 3 and 4, which need rules version 5.
+    /// Present from version 3, which needs rules version 5.
     #[borsh(skip)]
     pub client_fields: Option<ClientFields>,
+    /// Present from version 5, which needs rules version 7. See [`Self::set_deadline`].
+    #[borsh(skip)]
+    pub extension: Option<Box<BodyExtension>>,
 }
 
 impl TransactionBody {
@@ -100,6 +106,7 @@ impl TransactionBody {
             reads: ShortList::default(),
             instruction,
             client_fields: None,
+            extension: None,
         };
         let (mut writes, mut reads) = (Vec::new(), Vec::new());
         body.instruction.visit_required_resources(|resource, access| {
@@ -143,6 +150,7 @@ impl TransactionBody {
     #[inline]
     pub fn get_min_rules_version(&self) -> u8 {
         let format_version = match (self.client_fields, self.is_sponsored) {
+            _ if self.extension.is_some() => 7,
             (Some(_), _) => 5,
             (None, true) => 3,
             (None, false) => 1,
@@ -177,14 +185,23 @@ impl TransactionBody {
         std::iter::once(self.envelope.wallet).chain(self.cosigners.iter().copied())
     }
 
+    /// Returns the client fields, which a body with an extension always encodes.
+    #[inline]
+    pub(crate) fn get_encoded_client_fields(&self) -> Option<ClientFields> {
+        self.client_fields.or(self.extension.as_ref().map(|_| ClientFields::default()))
+    }
+
     /// Encodes the body. Appending one [`Authorization`] per signer makes it a transaction.
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(192);
-        bytes.push(
-            TRANSACTION_VERSION + u8::from(self.is_sponsored) + 2 * u8::from(self.client_fields.is_some()),
-        );
+        let client_fields = self.get_encoded_client_fields();
+        let suffix_count = u8::from(client_fields.is_some()) + u8::from(self.extension.is_some());
+        bytes.push(TRANSACTION_VERSION + u8::from(self.is_sponsored) + 2 * suffix_count);
         append_encoded(&mut bytes, self);
-        bytes.extend_from_slice(bytemuck::cast_slice(self.client_fields.as_slice()));
+        bytes.extend_from_slice(bytemuck::cast_slice(client_fields.as_slice()));
+        if let Some(extension) = &self.extension {
+            append_encoded(&mut bytes, extension);
+        }
         bytes
     }
 
@@ -204,6 +221,10 @@ impl TransactionBody {
             let (salt, reserved_nonce_count) = BorshDeserialize::deserialize(bytes)?;
             body.client_fields = Some(ClientFields { salt, reserved_nonce_count });
         }
+        if version >= FIRST_EXTENDED_VERSION {
+            body.extension = Some(BorshDeserialize::deserialize(bytes)?);
+        }
+        body.check_id_count()?;
         Ok(body)
     }
 
@@ -242,6 +263,8 @@ pub enum MalformedTransaction {
     MissingSponsor,
     #[error("transaction has {actual} bytes, expected at most {MAX_TRANSACTION_BYTES}")]
     TooLong { actual: usize },
+    #[error("transaction has {actual} payment ids, expected {expected} for its instruction")]
+    IdCount { expected: String, actual: usize },
     #[error("transaction body is invalid: {0}")]
     Body(#[from] std::io::Error),
     #[error("transaction has {actual} bytes of keys and signatures, expected {expected}")]
@@ -316,6 +339,21 @@ impl<'a> Transaction<'a> {
             Some(tag) if DISCARDING_TAGS.contains(tag) => Transaction::decode(entry)
                 .map_or(0, |transaction| transaction.body.instruction.get_discard_cost()),
             _ => 0,
+        }
+    }
+
+    /// Whether `entry` starts like a transaction of version 5 or 6, which has a deadline and a [`BodyExtension`].
+    #[inline]
+    pub fn peek_has_extension(entry: &[u8]) -> bool {
+        matches!(entry.first(), Some(FIRST_EXTENDED_VERSION..=MAX_TRANSACTION_VERSION))
+    }
+
+    /// Returns [`TransactionBody::get_expiry`] of `entry`. It decodes only a transaction that has an extension.
+    #[inline]
+    pub fn peek_expiry(entry: &[u8]) -> Option<Expiry> {
+        match Self::peek_has_extension(entry) {
+            true => Some(Transaction::decode(entry).ok()?.body.get_expiry()),
+            false => Some(Expiry::Slot(Envelope::peek(entry)?.expiry_slot)),
         }
     }
 

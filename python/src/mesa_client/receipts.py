@@ -38,6 +38,16 @@ _FAILURE_NAMES = (
     "order_expired",
     "change_pending",
     "cancel_only",
+    "duplicate_payment",
+    "payment_conflict",
+    "payment_cancelled",
+    "position_evicted",
+    "invalid_position",
+    "no_payment_log",
+    "acceptance_required",
+    "wrong_hold_kind",
+    "capacity_exhausted",
+    "earlier_failure",
 )
 FINAL_CODE_NAMES = {0: "applied", **dict(enumerate(_FAILURE_NAMES, _FIRST_FAILURE_CODE))}
 """The codes with which a transaction consumes its nonce."""
@@ -50,6 +60,7 @@ REJECTION_NAMES = (
     "unknown_signer",
     "unauthorized_key",
     "wrong_nonce",
+    "sequence_too_long",
 )
 _SIDES: tuple[models.Side, ...] = ("buy", "sell")
 _HOLD_CLOSE_REASONS = ("captured", "voided", "expired")

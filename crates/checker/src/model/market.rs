@@ -57,9 +57,10 @@ impl OrderBook {
         let orders = self.orders.iter().filter(|order| order.wallet == wallet).map(|order| {
             let Quote { client_order_id, side, price, quantity } = order.quote;
             let Order { sequence, expiry_slot, .. } = *order;
-            OrderInfo { client_order_id, side, price, quantity, sequence, expiry_slot }
+            OrderInfo { client_order_id, side, price, quantity, sequence, expiry_slot, deadline_ms: None }
         });
         Some(SeatInfo {
+            cancel_at_ms: None,
             is_base_frozen,
             is_quote_frozen,
             base_free,

@@ -62,7 +62,7 @@ impl State {
         require_condition(account.wallet == body.envelope.wallet, Code::NotAuthorized)?;
         require_condition(is_expiry_permitted, Code::InvalidParameter)?;
         account.held += amount;
-        self.holds.push(HoldInfo { from, to, hold_id, amount, expiry_slot });
+        self.holds.push(HoldInfo { from, to, hold_id, amount, expiry_slot, deadline_ms: None });
         self.events.push(EventInfo::HoldPlaced { from, to, hold_id, amount, expiry_slot });
         Ok(())
     }

@@ -108,7 +108,10 @@ impl<'a> OwnTransactions<'a> {
             if let EventInfo::HoldPlaced { from, to, hold_id, amount, expiry_slot } = *event
                 && self.legs.contains(&(from, to, amount))
             {
-                self.holds.push((HoldInfo { from, to, hold_id, amount, expiry_slot }, record.clone()));
+                self.holds.push((
+                    HoldInfo { from, to, hold_id, amount, expiry_slot, deadline_ms: None },
+                    record.clone(),
+                ));
             }
         }
         Ok(())

@@ -151,12 +151,27 @@ pub fn get_tag_name(instruction: &Instruction) -> &'static str {
         Instruction::AtomicBatch(_) => "atomic_batch",
         Instruction::ExtendHold { .. } => "extend_hold",
         Instruction::SetMarketStatus { .. } => "set_market_status",
+        Instruction::PlaceTimedHold { .. } => "place_timed_hold",
+        Instruction::ExtendTimedHold { .. } => "extend_timed_hold",
+        Instruction::PlaceTimedOrder { .. } => "place_timed_order",
+        Instruction::ScheduleTimedCancel { .. } => "schedule_timed_cancel",
+        Instruction::RequestAcceptance { .. } => "request_acceptance",
+        Instruction::AcceptHold { .. } => "accept_hold",
+        Instruction::RejectHold { .. } => "reject_hold",
+        Instruction::SetAcceptance { .. } => "set_acceptance",
+        Instruction::ReservePaymentLog { .. } => "reserve_payment_log",
+        Instruction::ReleasePaymentLog { .. } => "release_payment_log",
+        Instruction::CancelPayments => "cancel_payments",
+        Instruction::ImportPayments { .. } => "import_payments",
+        Instruction::ApproveCapacity { .. } => "approve_capacity",
+        Instruction::SetRegistrar { .. } => "set_registrar",
+        Instruction::RestrictOpening { .. } => "restrict_opening",
     }
 }
 
 /// Whether `event` pays or reserves an amount under a reference.
 fn is_payment_event(event: &EventInfo) -> bool {
-    matches!(event, EventInfo::Credit(_) | EventInfo::HoldPlaced { .. })
+    matches!(event, EventInfo::Credit(_) | EventInfo::HoldPlaced { .. } | EventInfo::TimedHoldPlaced { .. })
 }
 
 /// Lists the reference of each payment event of `record`, if that is a batch, whose payments each have their own.
@@ -192,8 +207,12 @@ pub async fn format_events(
     let events = &record.receipt.events;
     let account_ids = events.iter().flat_map(|event| match *event {
         EventInfo::Fee(change) | EventInfo::Debit(change) | EventInfo::Credit(change) => vec![change.account],
-        EventInfo::HoldPlaced { from, to, .. } | EventInfo::HoldClosed { from, to, .. } => vec![from, to],
-        EventInfo::AccountFrozen { account, .. } | EventInfo::HoldChanged { from: account, .. } => {
+        EventInfo::HoldPlaced { from, to, .. }
+        | EventInfo::TimedHoldPlaced { from, to, .. }
+        | EventInfo::HoldClosed { from, to, .. } => vec![from, to],
+        EventInfo::AccountFrozen { account, .. }
+        | EventInfo::TimedHoldChanged { from: account, .. }
+        | EventInfo::HoldChanged { from: account, .. } => {
             vec![account]
         }
         _ => Vec::new(),
@@ -272,6 +291,53 @@ pub async fn format_events(
             format!(
                 "market {market} accepts {}",
                 if is_cancel_only { "only cancellations" } else { "orders" }
+            )
+        }
+        EventInfo::TimedHoldPlaced { from, to, hold_id, amount, deadline_ms } => {
+            let (funds, payee) = (format_funds(from, amount), catalog.format_wallet(accounts[&to].wallet));
+            format!("placed hold {hold_id} of {funds} for wallet {payee} until block time {deadline_ms} ms")
+        }
+        EventInfo::TimedHoldChanged { from, hold_id, amount, deadline_ms, .. } => {
+            format!("hold {hold_id} is now {} until block time {deadline_ms} ms", format_funds(from, amount))
+        }
+        EventInfo::AcceptanceRequested { hold_id, terms_hash, .. } => {
+            format!("hold {hold_id} awaits acceptance of terms {terms_hash}")
+        }
+        EventInfo::HoldRejected { hold_id, reason, .. } => {
+            format!("rejected hold {hold_id} with reason {}", reason.as_str())
+        }
+        EventInfo::AcceptanceSet { wallet, requires_acceptance } => {
+            let verb = if requires_acceptance { "requires" } else { "does not require" };
+            format!("wallet {} {verb} acceptance", catalog.format_wallet(wallet))
+        }
+        EventInfo::GuardiansChanged { wallet, guardian, is_added } => {
+            let [wallet, guardian] = [wallet, guardian].map(|id| catalog.format_wallet(id));
+            format!("{} guardian {guardian} of wallet {wallet}", if is_added { "added" } else { "removed" })
+        }
+        EventInfo::PaymentRecorded { index, payment_id, code, .. } => {
+            format!("recorded payment id {payment_id} at log index {index}: {}", format_name(&code))
+        }
+        EventInfo::PaymentRepeated { index, height, code, .. } => {
+            format!("the payment id has log index {index}, from height {height}: {}", format_name(&code))
+        }
+        EventInfo::PaymentLogResized { page_count, deposit, .. } => {
+            format!(
+                "the payment log has {page_count} pages and a deposit of {}",
+                catalog.format_funds(mesa_types::AssetId::FEE, deposit)
+            )
+        }
+        EventInfo::CapacitySet { number } => format!("set capacity {number}"),
+        EventInfo::RegistrarSet { wallet, is_registrar } => {
+            format!(
+                "wallet {} is {} registrar",
+                catalog.format_wallet(wallet),
+                if is_registrar { "a" } else { "no" }
+            )
+        }
+        EventInfo::OpeningRestricted { is_opening_restricted } => {
+            format!(
+                "{} may open wallets",
+                if is_opening_restricted { "only the operator and registrars" } else { "any wallet" }
             )
         }
         EventInfo::Unknown => match &record.original {

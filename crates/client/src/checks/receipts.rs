@@ -3,10 +3,11 @@
 use std::collections::HashMap;
 
 use mesa_api::{BalanceEvent, EventInfo, OrderEvent, TransactionRecord};
+use mesa_types::hold::FIRST_PAYMENT_HOLD_ID;
 use mesa_types::receipt::HoldCloseReason;
 use mesa_types::{
-    AccountId, ChainId, Code, Envelope, Funding, Instruction, Leg, MarketId, Quote, Side, TimeInForce,
-    Transaction, WalletId,
+    AccountId, ChainId, Code, Envelope, Funding, Instruction, Leg, MarketId, Quote, Side, Slot, TermsHash,
+    TimeInForce, Transaction, TransactionBody, WalletId,
 };
 
 use super::{peek_transaction, require, require_equal};
@@ -67,7 +68,9 @@ pub(crate) fn check_record(chain_id: &ChainId, record: &TransactionRecord) -> Re
     }
     let body = transaction.as_ref().map(|transaction| &transaction.body);
     require!(
-        !code.is_rejection() && record.slot <= envelope.expiry_slot,
+        !code.is_rejection()
+            && (Transaction::peek_has_extension(&record.transaction.0)
+                || record.slot <= envelope.expiry_slot),
         "transaction {id} has code {code:?} in slot {}, which cannot consume its nonce",
         record.slot
     );
@@ -89,6 +92,15 @@ pub(crate) fn check_record(chain_id: &ChainId, record: &TransactionRecord) -> Re
         envelope.fee
     );
     let effects: Vec<_> = effects.iter().copied().filter(|event| *event != EventInfo::Unknown).collect();
+    require!(
+        body.is_none_or(|body| matches_payment_ids(body, code, &effects)),
+        "the payment records of transaction {id} contradict its payment ids and its code {code:?}"
+    );
+    let recorded = effects.iter().find_map(|event| match *event {
+        EventInfo::PaymentRecorded { index, terms_hash, .. } => Some((index, terms_hash)),
+        _ => None,
+    });
+    let effects = Vec::from_iter(effects.into_iter().filter(|event| !is_log_event(event)));
     let has_skipped_part = effects.iter().any(|event| {
         matches!(
             event,
@@ -102,7 +114,7 @@ pub(crate) fn check_record(chain_id: &ChainId, record: &TransactionRecord) -> Re
     );
     require!(
         if code == Code::Applied {
-            body.is_none_or(|body| matches_instruction(&envelope, &body.instruction, &effects))
+            body.is_none_or(|body| matches_instruction(&envelope, &body.instruction, recorded, &effects))
         } else {
             effects.is_empty()
         },
@@ -160,17 +172,104 @@ fn is_own_cancellation(event: &EventInfo, market: MarketId, wallet: WalletId) ->
     matches!(event, EventInfo::OrderCancelled(order) if (order.market, order.wallet) == (market, wallet))
 }
 
-fn matches_instruction(envelope: &Envelope, instruction: &Instruction, events: &[EventInfo]) -> bool {
+fn is_log_event(event: &EventInfo) -> bool {
+    matches!(event, EventInfo::PaymentRecorded { .. } | EventInfo::PaymentRepeated { .. })
+}
+
+/// Whether `events` record exactly the ids of `body` that ran, each with its terms and its result.
+fn matches_payment_ids(body: &TransactionBody, code: Code, events: &[EventInfo]) -> bool {
+    let mut records =
+        events.iter().filter(|event| matches!(event, EventInfo::PaymentRecorded { .. })).peekable();
+    let ids = body.get_identity().iter_ids().zip(body.list_terms_hashes());
+    let are_matched = ids.enumerate().all(|(position, (id, terms))| {
+        let failure = events.iter().find_map(|event| match *event {
+            EventInfo::PaymentFailed { index, code } if usize::from(index) == position => Some(code),
+            _ => None,
+        });
+        let is_success = code == Code::Applied && failure.is_none();
+        let expected_code = match body.instruction {
+            Instruction::CancelPayments if is_success => Code::PaymentCancelled,
+            _ => failure.unwrap_or(code),
+        };
+        let is_match = |event: &&EventInfo| {
+            matches!(**event, EventInfo::PaymentRecorded { wallet, payment_id, terms_hash, code, .. }
+                if (wallet, payment_id, terms_hash, code) == (body.envelope.wallet, id, terms, expected_code))
+        };
+        // An id that fails its check has no record.
+        let is_refused = !is_success && expected_code == Code::PaymentCancelled;
+        !is_refused && records.next_if(is_match).is_some() || !is_success
+    });
+    are_matched
+        && records.next().is_none()
+        && (body.get_identity().count_ids() > 0 || !events.iter().any(is_log_event))
+}
+
+/// `recorded` has the log index and the terms hash of the transaction's payment id.
+fn matches_instruction(
+    envelope: &Envelope,
+    instruction: &Instruction,
+    recorded: Option<(u64, TermsHash)>,
+    events: &[EventInfo],
+) -> bool {
     use EventInfo::*;
     let sender = envelope.wallet;
+    let new_hold_id = recorded.map_or(envelope.nonce, |(index, _)| FIRST_PAYMENT_HOLD_ID.wrapping_add(index));
     match *instruction {
         Instruction::Noop
         | Instruction::RotateKey { .. }
         | Instruction::SetTradeKey { .. }
         | Instruction::GrantTradeKey { .. }
         | Instruction::RevokeTradeKey { .. }
-        | Instruction::SetGuardians { .. }
+        | Instruction::ScheduleTimedCancel { .. }
         | Instruction::ScheduleCancel { .. } => events.is_empty(),
+        Instruction::SetGuardians { ref guardians, .. } => events.iter().all(|event| {
+            matches!(*event, GuardiansChanged { wallet, guardian, is_added } if wallet == sender && is_added == guardians.contains(&guardian))
+        }),
+        Instruction::PlaceTimedHold { leg: Leg { from, to, amount }, deadline_ms, .. } => {
+            events == [TimedHoldPlaced { from, to, hold_id: new_hold_id, amount, deadline_ms }]
+        }
+        Instruction::RequestAcceptance { leg: Leg { from, to, amount }, deadline_ms, .. } => recorded.is_some_and(|(_, terms_hash)| {
+            let hold_id = new_hold_id;
+            events == [TimedHoldPlaced { from, to, hold_id, amount, deadline_ms }, AcceptanceRequested { from, to, hold_id, terms_hash }]
+        }),
+        Instruction::AcceptHold { from, to, hold_id, .. } => {
+            matches!(*events, [closing @ HoldClosed { amount, .. }, ref payment @ ..]
+                if closing == HoldClosed { from, to, hold_id, amount, reason: HoldCloseReason::Captured }
+                    && matches_legs(&[Leg { from, to, amount }], payment))
+        }
+        Instruction::RejectHold { from, to, hold_id, reason, .. } => {
+            matches!(*events, [closing @ HoldClosed { amount, .. }, rejection]
+                if closing == HoldClosed { from, to, hold_id, amount, reason: HoldCloseReason::Voided }
+                    && rejection == HoldRejected { from, to, hold_id, reason })
+        }
+        Instruction::ExtendTimedHold { from, to, hold_id, added_amount, deadline_ms: min_deadline_ms } => {
+            let (key, amount, is_extended) = match *events {
+                [TimedHoldChanged { from, to, hold_id, amount, deadline_ms }] => ((from, to, hold_id), amount, deadline_ms >= min_deadline_ms),
+                [HoldChanged { from, to, hold_id, amount, .. }] => ((from, to, hold_id), amount, min_deadline_ms == 0),
+                _ => return false,
+            };
+            key == (from, to, hold_id) && amount > added_amount && is_extended
+        }
+        Instruction::ExtendHold { from, to, hold_id, added_amount, expiry_slot: Slot(0) } => {
+            let extension = Instruction::ExtendTimedHold { from, to, hold_id, added_amount, deadline_ms: 0 };
+            matches_instruction(envelope, &extension, recorded, events)
+        }
+        Instruction::PlaceTimedOrder { market, quote, time_in_force, .. } => {
+            matches_order(market, sender, quote, time_in_force, Funding::Seat, events)
+        }
+        Instruction::SetAcceptance { requires_acceptance } => events == [AcceptanceSet { wallet: sender, requires_acceptance }],
+        Instruction::ReservePaymentLog { account, max_deposit, .. } => match *events {
+            [Debit(change), PaymentLogResized { wallet, .. }] => wallet == sender && change.account == account && change.amount <= max_deposit,
+            _ => matches!(*events, [PaymentLogResized { wallet, .. }] if wallet == sender),
+        },
+        Instruction::ReleasePaymentLog { account, .. } => match *events {
+            [Credit(change), PaymentLogResized { wallet, .. }] => wallet == sender && change.account == account,
+            _ => matches!(*events, [PaymentLogResized { wallet, .. }] if wallet == sender),
+        },
+        Instruction::CancelPayments | Instruction::ImportPayments { .. } => events.iter().all(|event| matches!(event, PaymentFailed { .. })),
+        Instruction::ApproveCapacity(ref approval) => events.is_empty() || events == [CapacitySet { number: approval.change.number }],
+        Instruction::SetRegistrar { wallet, is_registrar } => events == [RegistrarSet { wallet, is_registrar }],
+        Instruction::RestrictOpening { is_opening_restricted } => events == [OpeningRestricted { is_opening_restricted }],
         Instruction::Transfer { leg, .. } => matches_legs(&[leg], events),
         Instruction::Settle { ref legs, .. } => matches_legs(legs, events),
 Instruction::TransferBatch { from, ref payments } => matches_groups(instruction, payments.len(), events, |index, group| {
@@ -180,7 +279,7 @@ Instruction::TransferBatch { from, ref payments } => matches_groups(instruction,
     }
 }),
 Instruction::AtomicBatch(ref parts) => matches_groups(instruction, parts.len(), events, |index, group| {
-    group[0] == InstructionStarted { index: index as u8 } && matches_instruction(envelope, &parts[index], &group[1..])
+    group[0] == InstructionStarted { index: index as u8 } && matches_instruction(envelope, &parts[index], None, &group[1..])
 }),
 Instruction::SetMarketStatus { market, is_cancel_only } => events == [MarketStatusSet { market, is_cancel_only }],
         Instruction::Mint { account, amount, .. } | Instruction::Withdraw { account, amount, .. } => {
@@ -218,7 +317,7 @@ Instruction::SetMarketStatus { market, is_cancel_only } => events == [MarketStat
             })
         }
         Instruction::PlaceHold { leg: Leg { from, to, amount }, expiry_slot, .. } => {
-            events == [HoldPlaced { from, to, hold_id: envelope.nonce, amount, expiry_slot }]
+            events == [HoldPlaced { from, to, hold_id: new_hold_id, amount, expiry_slot }]
         }
         Instruction::CaptureHold { from, to, hold_id, amount }
         | Instruction::CaptureHoldWithReference { from, to, hold_id, amount, .. } => {
@@ -231,6 +330,7 @@ Instruction::SetMarketStatus { market, is_cancel_only } => events == [MarketStat
             let Some((&change, payment)) = events.split_first() else { return false };
             let expected = match change {
                 HoldChanged { amount, expiry_slot, .. } => HoldChanged { from, to, hold_id, amount, expiry_slot },
+                TimedHoldChanged { amount, deadline_ms, .. } => TimedHoldChanged { from, to, hold_id, amount, deadline_ms },
                 _ => HoldClosed { from, to, hold_id, amount, reason: HoldCloseReason::Captured },
             };
             change == expected && matches_legs(&[Leg { from, to, amount }], payment)
@@ -261,7 +361,7 @@ Instruction::SetMarketStatus { market, is_cancel_only } => events == [MarketStat
             events.strip_prefix(&[AccountFrozen { account, is_frozen }]).is_some_and(|rest| {
                 rest.chunk_by(|_, next| !matches!(next, SeatFrozen { .. })).all(|seat_events| {
                     matches!((rest[0], seat_events[0]), (SeatFrozen { wallet, .. }, SeatFrozen { market, .. })
-                        if matches_instruction(envelope, &Instruction::FreezeSeat { asset, market, wallet, is_frozen }, seat_events))
+                        if matches_instruction(envelope, &Instruction::FreezeSeat { asset, market, wallet, is_frozen }, None, seat_events))
                 })
             })
         }

@@ -15,7 +15,7 @@ impl<R: RngCore> Generator<'_, R> {
             4..11 => self.draw_atomic_batch(),
             11..13 => self.draw_hold_extension(),
             13..15 => {
-                let Hold { from, to, hold_id, amount, .. } = self.draw_hold();
+                let (from, to, Hold { hold_id, amount, .. }) = self.draw_hold();
                 let amount = self.draw_item([amount, amount / 2, amount / 3]);
                 let (amount, reference) = (self.perturb_value(amount), self.draw_reference());
                 Instruction::CaptureHoldPart { from, to, hold_id, amount, reference }
@@ -62,7 +62,7 @@ impl<R: RngCore> Generator<'_, R> {
     }
 
     fn draw_hold_extension(&mut self) -> Instruction {
-        let Hold { from, to, hold_id, .. } = self.draw_hold();
+        let (from, to, Hold { hold_id, .. }) = self.draw_hold();
         self.add_signer(self.tables.accounts[from.to_index()].wallet);
         let (amount, slot) = (self.draw_amount(1_000), self.draw_slot().0);
         let latest_slot = self.slot + MAX_HOLD_LIFETIME_SLOTS;

@@ -69,7 +69,7 @@ impl<R: RngCore> Generator<'_, R> {
                     let choices = [
                         self.draw_slot(),
                         self.draw_slot(),
-                        Slot(self.perturb_value(Order::MAX_EXPIRY_SLOT.0)),
+                        Slot(self.perturb_value(Order::MAX_EXPIRY_VALUE)),
                     ];
                     let expiry_slot = self.draw_item(choices);
                     return Instruction::PlaceExpiringOrder {

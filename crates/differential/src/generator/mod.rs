@@ -218,14 +218,14 @@ impl<'a, R: RngCore> Generator<'a, R> {
         Reference::try_from_iter(0..length).expect("at most 64 bytes")
     }
 
-    /// Returns a live hold if there is one, and adds its payee as a signer.
-    fn draw_hold(&mut self) -> Hold {
+    /// Returns a live hold if there is one, after its two accounts, and adds its payee as a signer.
+    fn draw_hold(&mut self) -> (AccountId, AccountId, Hold) {
         let index = self.draw_below(self.tables.holds.len());
         let mut hold =
             self.tables.holds[index..].iter().find(|hold| hold.amount != 0).copied().unwrap_or_default();
-        self.add_signer(self.tables.accounts[hold.to.to_index()].wallet);
+        self.add_signer(self.tables.accounts[hold.get_to().to_index()].wallet);
         hold.hold_id = self.perturb_value(hold.hold_id);
-        hold
+        (hold.get_from(), hold.get_to(), hold)
     }
 
     fn draw_registry_instruction(&mut self) -> Instruction {
@@ -298,7 +298,7 @@ impl<'a, R: RngCore> Generator<'a, R> {
                 }
             }
             89..92 => {
-                let Hold { from, to, hold_id, amount, .. } = self.draw_hold();
+                let (from, to, Hold { hold_id, amount, .. }) = self.draw_hold();
                 let amount = self.draw_item([amount, amount / 2]);
                 let (amount, reference) = (self.perturb_value(amount), self.draw_reference());
                 match self.draw_version_3(2) {
@@ -307,7 +307,7 @@ impl<'a, R: RngCore> Generator<'a, R> {
                 }
             }
             92..94 => {
-                let Hold { from, to, hold_id, .. } = self.draw_hold();
+                let (from, to, Hold { hold_id, .. }) = self.draw_hold();
                 Instruction::VoidHold { from, to, hold_id }
             }
             94 => Instruction::RotateKey { key: self.draw_key() },

@@ -52,7 +52,7 @@ fn a_maker_without_a_fee_balance_can_cancel_and_withdraw_and_nothing_else() {
         let executed = pair.execute_instructions(instructions.clone().map(|instruction| (1, instruction)));
         assert_eq!(list_codes(&executed), expected_codes);
         assert_eq!(pair.chain.tables.accounts[fee_account.to_index()].balance, expected_balance);
-        assert_eq!(pair.chain.tables.markets[0].seats[1].order_count, expected_order_count);
+        assert_eq!(pair.chain.tables.markets[0].seats[1].get_order_count(), expected_order_count);
     }
 }
 

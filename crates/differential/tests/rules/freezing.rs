@@ -161,9 +161,9 @@ fn a_wallet_freeze_suspends_the_seats_that_follow_its_first_4096_cancellations()
             !executed.receipts.get(2).unwrap().iter_events().any(|event| matches!(event, Event::Fill { .. }))
         );
         let seats = [0, 2, 3].map(|market| pair.chain.tables.markets[market].seats[1]);
-        assert_eq!(seats.map(|seat| (seat.is_frozen(), seat.order_count)), [(true, 0); 3]);
+        assert_eq!(seats.map(|seat| (seat.is_frozen(), seat.get_order_count())), [(true, 0); 3]);
         assert_eq!(
-            seats.map(|seat| seat.is_cancel_due(pair.chain.slot)),
+            seats.map(|seat| seat.is_cancel_due(pair.chain.get_clock())),
             [false, false, resume_code == SeatSuspended]
         );
         pair.restart_executors();
@@ -186,7 +186,7 @@ fn a_frozen_seat_keeps_its_stale_orders_until_a_block_receipt_has_room() {
     pair.restart_executors();
     let executed = assert_codes(pair, [(2, build_purchase(6), Applied)]);
     assert!(describe_order_events(&executed, 0).iter().all(|event| event.starts_with("expired")));
-    assert_eq!(pair.chain.tables.markets[6].seats[1].order_count, 0);
+    assert_eq!(pair.chain.tables.markets[6].seats[1].get_order_count(), 0);
 }
 
 /// The auditor executes each block serially, and the pair compares the results.

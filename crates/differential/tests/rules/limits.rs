@@ -23,7 +23,10 @@ fn an_order_fills_4_096_times_and_rests_only_if_nothing_more_crosses() {
         let executed = pair.execute_instructions([(1, build_order(0, Side::Buy, 5_000))]);
         assert_eq!(count_events(&executed, 0), 1 + 4_096 + expected_taker_order_count as usize);
         let taker = pair.chain.tables.markets[0].seats[1];
-        assert_eq!((taker.base_free, taker.order_count), (SEAT_FUNDS + 4_096, expected_taker_order_count));
+        assert_eq!(
+            (taker.base_free, taker.get_order_count()),
+            (SEAT_FUNDS + 4_096, expected_taker_order_count)
+        );
         pair.roll_back_to(genesis);
     }
 }
@@ -54,7 +57,10 @@ fn scheduled_cancels_stop_at_50_000_events() {
     for (third_order_count, expected_event_counts) in [(9_999, [50_004, 0]), (10_000, [50_000, 5])] {
         let mut pair = start_pair(|tables| {
             add_seats(tables, &[20_000, 20_000, third_order_count, 5]);
-            tables.markets[0].seats.iter_mut().for_each(|seat| seat.cancel_at_slot = Slot(4));
+            tables.markets[0]
+                .seats
+                .iter_mut()
+                .for_each(|seat| seat.set_scheduled_cancel(Some(mesa_types::Expiry::Slot(Slot(4)))));
         });
         assert_eq!([(); 2].map(|()| count_events(&pair.execute_instructions([]), 0)), expected_event_counts);
     }

@@ -80,7 +80,7 @@ fn no_order_rests_after_a_scheduled_cancel_until_the_maker_sets_a_later_slot() {
 
         let executed = pair.execute_instructions([(0, build_schedule_cancel(later_slot)), (0, replace)]);
         assert_eq!(describe_order_events(&executed, 1), ["placed 0/0 1@100"]);
-        assert_eq!(pair.chain.tables.markets[0].seats[0].order_count, 1);
+        assert_eq!(pair.chain.tables.markets[0].seats[0].get_order_count(), 1);
     }
 }
 
@@ -113,7 +113,7 @@ fn a_full_market_with_equal_sides_evicts_from_the_side_of_the_quote() {
         fill_market(tables);
         let book = &mut tables.markets[0];
         for order in &mut book.orders[125_000..] {
-            (order.side, order.price) = (Buy as u8, 1);
+            (order.side_field, order.price) = (Buy as u8, 1);
             let seat = &mut book.seats[order.seat as usize];
             (seat.base_locked, seat.base_free) = (seat.base_locked - 1, seat.base_free + 1);
             (seat.quote_locked, seat.quote_free) = (seat.quote_locked + 1, seat.quote_free - 1);

@@ -62,7 +62,10 @@ fn an_order_is_not_filled_after_its_expiry_slot_even_if_that_had_no_block() {
 fn a_block_expires_at_most_50_000_orders() {
     let mut pair = start_pair(|tables| {
         add_seats(tables, &[20_000, 20_000, 10_001]);
-        tables.markets[0].orders.iter_mut().for_each(|order| order.set_expiry_slot(Some(Slot(4))));
+        tables.markets[0]
+            .orders
+            .iter_mut()
+            .for_each(|order| order.set_expiry(Some(mesa_types::Expiry::Slot(Slot(4)))));
     });
     assert_eq!([(); 3].map(|()| count_events(&pair.execute_instructions([]), 0)), [50_000, 1, 0]);
 }

@@ -5,8 +5,8 @@ use mesa_executor::Strategy;
 use mesa_types::block::LATEST_RULES_VERSION;
 use mesa_types::state::{Hold, Order, Seat, StateTables};
 use mesa_types::{
-    Code, Event, ExecutedBlock, Funding, Instruction, Leg, MarketId, Quote, Reference, SelfTrade, ShortList,
-    Side, Slot, TimeInForce, TransactionBody, WalletId,
+    Code, Event, ExecutedBlock, Expiry, Funding, Instruction, Leg, MarketId, Quote, Reference, SelfTrade,
+    ShortList, Side, Slot, TimeInForce, TransactionBody, WalletId,
 };
 
 pub const MARKET: MarketId = MarketId(0);
@@ -26,14 +26,14 @@ pub fn add_seats(tables: &mut StateTables, order_counts: &[u16]) {
     let book = &mut tables.markets[MARKET.to_index()];
     for (index, &order_count) in (0..).zip(order_counts) {
         let (wallet, base_locked) = (WalletId(index), u64::from(order_count));
-        let seat = Seat { wallet, order_count, base_locked, quote_free: SEAT_FUNDS, ..Seat::default() };
+        let mut seat = Seat { base_locked, quote_free: SEAT_FUNDS, ..Seat::new(wallet) };
+        seat.set_order_count(order_count);
         book.seats.push(Seat { base_free: SEAT_FUNDS - base_locked, ..seat });
         (0..2).for_each(|asset| tables.accounts[get_account(index, asset).to_index()].balance -= SEAT_FUNDS);
         for client_order_id in 0..base_locked {
             let sequence = book.orders.len() as u64;
-            let order =
-                Order { price: ASK_PRICE, quantity: 1, sequence, client_order_id, ..Order::default() };
-            book.orders.push(Order { seat: index, wallet, side: Side::Sell as u8, ..order });
+            let quote = build_quote(client_order_id, Side::Sell, ASK_PRICE, 1);
+            book.orders.push(Order { sequence, ..Order::new(index, wallet, &quote) });
         }
     }
     book.market.set_next_sequence(book.orders.len() as u64);
@@ -47,7 +47,7 @@ pub fn fill_market(tables: &mut StateTables) {
 /// Adds holds of one unit from wallet 1 to wallet 2.
 pub fn add_holds(tables: &mut StateTables, count: u64, expiry_slot: Slot) {
     let (from, to) = (get_account(1, 1), get_account(2, 1));
-    tables.holds.extend((0..count).map(|hold_id| Hold { from, to, hold_id, amount: 1, expiry_slot }));
+    tables.holds.extend((0..count).map(|hold_id| Hold::new(from, to, hold_id, 1, Expiry::Slot(expiry_slot))));
     tables.accounts[from.to_index()].held = count;
     tables.wallets[1].nonce = count;
 }

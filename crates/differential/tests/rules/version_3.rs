@@ -21,7 +21,7 @@ pub fn start_with_due_cancel(rules_version: u8, order_count: u16, slot: u64) -> 
     let mut pair = start_pair_under(rules_version, |tables| {
         add_seats(tables, &[order_count, 1, 0]);
         tables.markets[0].orders.last_mut().unwrap().price += 1;
-        tables.markets[0].seats[0].cancel_at_slot = Slot(10);
+        tables.markets[0].seats[0].set_scheduled_cancel(Some(mesa_types::Expiry::Slot(Slot(10))));
     });
     pair.chain.slot = Slot(slot - 1);
     pair
@@ -71,7 +71,9 @@ fn an_order_whose_cancellation_a_full_block_receipt_postponed_is_neither_filled_
     {
         let pair = &mut start_pair_under(rules_version, |tables| {
             add_seats(tables, &[20_000, 20_000, 10_000, 1, 0]);
-            tables.markets[0].seats[..4].iter_mut().for_each(|seat| seat.cancel_at_slot = Slot(4));
+            tables.markets[0].seats[..4]
+                .iter_mut()
+                .for_each(|seat| seat.set_scheduled_cancel(Some(mesa_types::Expiry::Slot(Slot(4)))));
         });
         assert_eq!(count_events(&pair.execute_instructions([]), 0), 50_000);
         let renewal = build_schedule_cancel(100);

@@ -81,7 +81,7 @@ impl Incident {
             first_differing_index = find_differing_receipt(&executed.receipts, audit.iter_receipts())
                 .or_else(|| find_first_writer(&entries, &record_differences));
         }
-        let inputs = state.extract_inputs(block.get_header().slot, &entries);
+        let inputs = state.extract_inputs(block.get_header().get_clock(), &entries);
         Self {
             chain_id,
             header: *block.get_header(),

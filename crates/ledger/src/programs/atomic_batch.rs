@@ -37,7 +37,7 @@ impl Context<'_> {
 
     fn run_part(&mut self, index: u8, instruction: &Instruction) -> Result<(), Code> {
         self.emit_event(Event::InstructionStarted { index });
-        self.run_instruction(instruction).map_err(|failure| failure.code)?;
+        self.run_shared_instruction(instruction).map_err(|failure| failure.code)?;
         self.check_event_limit(0)
     }
 

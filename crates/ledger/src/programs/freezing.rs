@@ -1,7 +1,7 @@
 //! An issuer's power to freeze accounts and seats.
 
 use mesa_types::state::{Account, Market};
-use mesa_types::{AccountId, AssetId, Code, Event, MarketId, WalletId};
+use mesa_types::{AccountId, AssetId, Code, Event, Expiry, MarketId, WalletId};
 
 use super::{Context, matching, require_condition};
 use crate::book::Book;
@@ -59,14 +59,16 @@ impl Context<'_> {
             let book = &mut *book.lock();
             let Ok(seat_index) = self.set_seat_flag(book, asset, wallet, is_frozen) else { continue };
             let seat = *book.get_seat(seat_index);
-            if !is_frozen || seat.order_count == 0 {
+            if !is_frozen || seat.get_order_count() == 0 {
                 continue;
             }
             if cancelled_count < MAX_IMMEDIATE_CANCELLATIONS {
-                cancelled_count += usize::from(seat.order_count);
+                cancelled_count += usize::from(seat.get_order_count());
                 matching::cancel_all(book, seat_index, &mut self.output.events);
-            } else if !seat.is_cancel_due(self.slot) {
-                book.update_seat(seat_index, |seat| seat.cancel_at_slot = self.slot);
+            } else if !seat.is_cancel_due(self.clock) {
+                book.update_seat(seat_index, |seat| {
+                    seat.set_scheduled_cancel(Some(Expiry::Slot(self.clock.slot)))
+                });
             }
         }
         Ok(())

@@ -1,43 +1,92 @@
-//! Placing, extending, capturing and voiding holds.
+//! Placing, extending, capturing, voiding, accepting and rejecting holds.
 
-use mesa_types::limits::{MAX_HOLD_LIFETIME_SLOTS, count_hold_fee_units, has_hold_capacity};
+use mesa_types::hold::FIRST_PAYMENT_HOLD_ID;
+use mesa_types::limits::{
+    HOLD_MS_PER_SLOT, MAX_HOLD_LIFETIME_SLOTS, count_hold_fee_units, has_hold_capacity,
+};
 use mesa_types::receipt::HoldCloseReason;
 use mesa_types::state::{Account, Hold};
-use mesa_types::{Code, Event, Leg, Slot, WalletId};
+use mesa_types::{Code, Event, Expiry, Leg, Reason, TermsHash, WalletId};
 
 use super::{Context, require_condition};
 use crate::holds::{HoldKey, Holds};
 use crate::state::State;
 
+/// Returns the number of the units of `expiry` that count as one slot.
+fn get_slot_length(expiry: Expiry) -> u64 {
+    if expiry.is_timed() { HOLD_MS_PER_SLOT } else { 1 }
+}
+
+/// Returns the live hold of `key` and its table index, if its `has_terms` is the expected one.
+fn find_hold(holds: &Holds, key: HoldKey, has_terms: bool) -> Result<(u32, Hold), Code> {
+    let (index, hold) = holds.find_hold(key).ok_or(Code::UnknownHold)?;
+    require_condition(hold.has_terms() == has_terms, Code::WrongHoldKind)?;
+    Ok((index, hold))
+}
+
 impl Context<'_> {
-    /// `expiry_slot` is not below the block's slot.
-    fn check_lifetime(&self, expiry_slot: Slot) -> Result<(), Code> {
-        let is_within_limit = expiry_slot.0 - self.slot.0 <= MAX_HOLD_LIFETIME_SLOTS;
+    fn check_unexpired(&self, expiry: Expiry) -> Result<(), Code> {
+        require_condition(!expiry.has_passed(self.clock), Code::HoldExpired)
+    }
+
+    /// `expiry` has not passed.
+    fn check_lifetime(&self, expiry: Expiry) -> Result<(), Code> {
+        let lifetime = expiry.get_value() - expiry.get_current(self.clock).get_value();
+        let is_within_limit = lifetime <= MAX_HOLD_LIFETIME_SLOTS * get_slot_length(expiry);
         require_condition(is_within_limit || !self.rules.has_hold_lifetime_limit, Code::InvalidParameter)
     }
 
-    fn check_hold_fee(&self, holds: &Holds, payer: WalletId, lifetime_slots: u64) -> Result<(), Code> {
+    /// Checks the fee for the lifetime from `start` to `expiry`, which have one unit.
+    fn check_hold_fee(
+        &self,
+        holds: &Holds,
+        payer: WalletId,
+        start: Expiry,
+        expiry: Expiry,
+    ) -> Result<(), Code> {
         let (live_count, wallet_count) = (holds.count_live(), holds.count_wallet_holds(payer));
+        let lifetime_slots = (expiry.get_value() - start.get_value()) / get_slot_length(expiry);
         let fee_units = count_hold_fee_units(self.rules_version, live_count, wallet_count, lifetime_slots);
         let hold_fee = u128::from(self.state.global.min_fee) * u128::from(fee_units);
         require_condition(u128::from(self.transaction.body.envelope.fee) >= hold_fee, Code::LimitExceeded)
     }
 
-    pub(super) fn place_hold(&mut self, leg: Leg, expiry_slot: Slot) -> Result<(), Code> {
-        let source = self.check_route(leg)?;
-        require_condition(expiry_slot >= self.slot, Code::HoldExpired)?;
+    /// Places a hold, which awaits acceptance if it has a `terms_hash`.
+    pub(super) fn place_hold(
+        &mut self,
+        leg: Leg,
+        expiry: Expiry,
+        terms_hash: Option<TermsHash>,
+    ) -> Result<(), Code> {
+        let (source, _) = self.check_accounts(leg)?;
+        require_condition(source.get_available() >= leg.amount, Code::InsufficientFunds)?;
+        self.check_unexpired(expiry)?;
         require_condition(source.wallet == self.get_sender(), Code::NotAuthorized)?;
-        self.check_lifetime(expiry_slot)?;
+        self.check_lifetime(expiry)?;
         let mut holds = self.state.holds.lock();
         require_condition(
             has_hold_capacity(self.rules_version, holds.count_live(), holds.count_account_holds(leg.from)),
             Code::LimitExceeded,
         )?;
-        self.check_hold_fee(&holds, source.wallet, expiry_slot.0 - self.slot.0)?;
-        let (Leg { from, to, amount }, hold_id) = (leg, self.transaction.body.envelope.nonce);
+        self.check_hold_fee(&holds, source.wallet, expiry.get_current(self.clock), expiry)?;
+        let Leg { from, to, amount } = leg;
+        let hold_id = self
+            .record_index
+            .map_or(self.transaction.body.envelope.nonce, |index| FIRST_PAYMENT_HOLD_ID + index);
         self.state.accounts.write(from.0, &Account { held: source.held + amount, ..source });
-        holds.insert(Hold { from, to, hold_id, amount, expiry_slot }, &self.state.accounts);
-        self.emit_event(Event::HoldPlaced { from, to, hold_id, amount, expiry_slot });
+        holds.insert_hold(Hold::new(from, to, hold_id, amount, expiry), terms_hash, &self.state.accounts);
+        self.emit_event(match expiry {
+            Expiry::Slot(expiry_slot) => Event::HoldPlaced { from, to, hold_id, amount, expiry_slot },
+            Expiry::Deadline(deadline_ms) => {
+                Event::TimedHoldPlaced { from, to, hold_id, amount, deadline_ms }
+            }
+        });
+        self.output.events.extend(terms_hash.map(|terms_hash| Event::AcceptanceRequested {
+            from,
+            to,
+            hold_id,
+            terms_hash,
+        }));
         Ok(())
     }
 
@@ -45,21 +94,27 @@ impl Context<'_> {
         &mut self,
         key: HoldKey,
         added_amount: u64,
-        expiry_slot: Slot,
+        expiry: Expiry,
     ) -> Result<(), Code> {
         let mut holds = self.state.holds.lock();
-        let (index, hold) = holds.find_hold(key).ok_or(Code::UnknownHold)?;
-        let (from, to) = (self.state.get_account(hold.from)?, self.state.get_account(hold.to)?);
+        let (index, mut hold) = find_hold(&holds, key, false)?;
+        let (prior_expiry, expiry) = (hold.get_expiry(), expiry.to_nonzero());
+        require_condition(
+            expiry.is_none_or(|expiry| expiry.is_timed() == prior_expiry.is_timed()),
+            Code::WrongHoldKind,
+        )?;
+        let (from, to) = (self.state.get_account(key.0)?, self.state.get_account(key.1)?);
         self.require_signer(from.wallet)?;
-        require_condition(hold.expiry_slot >= self.slot, Code::HoldExpired)?;
+        self.check_unexpired(prior_expiry)?;
         require_condition(!from.is_frozen() && !to.is_frozen(), Code::Frozen)?;
         require_condition(from.get_available() >= added_amount, Code::InsufficientFunds)?;
-        if expiry_slot > hold.expiry_slot {
-            self.check_lifetime(expiry_slot)?;
-            self.check_hold_fee(&holds, from.wallet, expiry_slot.0 - hold.expiry_slot.0)?;
+        if let Some(expiry) = expiry.filter(|expiry| *expiry > prior_expiry) {
+            self.check_lifetime(expiry)?;
+            self.check_hold_fee(&holds, from.wallet, prior_expiry, expiry)?;
+            hold.set_expiry(expiry);
         }
-        let (amount, expiry_slot) = (hold.amount + added_amount, hold.expiry_slot.max(expiry_slot));
-        self.change_hold(&mut holds, index, Hold { amount, expiry_slot, ..hold });
+        hold.amount += added_amount;
+        self.change_hold(&mut holds, index, &hold);
         Ok(())
     }
 
@@ -71,44 +126,84 @@ impl Context<'_> {
         keeps_remainder: bool,
     ) -> Result<(), Code> {
         let mut holds = self.state.holds.lock();
-        let (index, hold) = holds.find_hold(key).ok_or(Code::UnknownHold)?;
-        let (from, to) = (self.state.get_account(hold.from)?, self.state.get_account(hold.to)?);
+        let (index, mut hold) = find_hold(&holds, key, false)?;
+        let (from, to) = (self.state.get_account(key.0)?, self.state.get_account(key.1)?);
         self.require_signer(to.wallet)?;
-        require_condition(hold.expiry_slot >= self.slot, Code::HoldExpired)?;
+        self.check_unexpired(hold.get_expiry())?;
         require_condition((1..=hold.amount).contains(&amount), Code::InvalidAmount)?;
         require_condition(!from.is_frozen() && !to.is_frozen(), Code::Frozen)?;
+        self.check_acceptance(Some(from.wallet), to.wallet)?;
         if keeps_remainder && amount < hold.amount {
-            self.change_hold(&mut holds, index, Hold { amount: hold.amount - amount, ..hold });
+            hold.amount -= amount;
+            self.change_hold(&mut holds, index, &hold);
         } else {
-            holds.remove(index, &self.state.accounts);
-            self.emit_event(self.state.close_hold(&hold, HoldCloseReason::Captured));
+            self.emit_event(self.state.close_hold(&mut holds, index, &hold, HoldCloseReason::Captured));
         }
-        self.move_funds(Leg { from: hold.from, to: hold.to, amount }, 0);
+        self.move_funds(Leg { from: key.0, to: key.1, amount }, 0);
         Ok(())
     }
 
     pub(super) fn void_hold(&mut self, key: HoldKey) -> Result<(), Code> {
         let mut holds = self.state.holds.lock();
-        let (index, hold) = holds.find_hold(key).ok_or(Code::UnknownHold)?;
-        self.require_signer(self.state.get_account(hold.to)?.wallet)?;
-        holds.remove(index, &self.state.accounts);
-        self.emit_event(self.state.close_hold(&hold, HoldCloseReason::Voided));
+        let (index, hold) = find_hold(&holds, key, false)?;
+        self.require_signer(self.state.get_account(key.1)?.wallet)?;
+        self.emit_event(self.state.close_hold(&mut holds, index, &hold, HoldCloseReason::Voided));
+        Ok(())
+    }
+
+    /// Accepts a hold that has terms, or rejects it if there is a `rejection`.
+    pub(super) fn answer_hold(
+        &mut self,
+        key: HoldKey,
+        terms_hash: TermsHash,
+        rejection: Option<Reason>,
+    ) -> Result<(), Code> {
+        let (mut holds, (from, to, hold_id)) = (self.state.holds.lock(), key);
+        let (index, hold) = find_hold(&holds, key, true)?;
+        let (source, destination) = (self.state.get_account(from)?, self.state.get_account(to)?);
+        let policy = self.state.find_policy(destination.wallet).unwrap_or_default();
+        require_condition(
+            policy.is_accepted_in(destination.wallet, &self.transaction.body),
+            Code::NotAuthorized,
+        )?;
+        self.check_unexpired(hold.get_expiry())?;
+        require_condition(holds.find_terms(index) == Some(terms_hash), Code::PaymentConflict)?;
+        if let Some(reason) = rejection {
+            self.emit_event(self.state.close_hold(&mut holds, index, &hold, HoldCloseReason::Voided));
+            self.emit_event(Event::HoldRejected { from, to, hold_id, reason });
+        } else {
+            require_condition(!source.is_frozen() && !destination.is_frozen(), Code::Frozen)?;
+            self.emit_event(self.state.close_hold(&mut holds, index, &hold, HoldCloseReason::Captured));
+            self.move_funds(Leg { from, to, amount: hold.amount }, 0);
+        }
         Ok(())
     }
 
     /// Replaces the live hold at `index`, and adjusts the held amount of its source account.
-    fn change_hold(&mut self, holds: &mut Holds, index: u32, hold: Hold) {
-        let (Hold { from, to, hold_id, amount, expiry_slot }, accounts) = (hold, &self.state.accounts);
-        let (prior, source) = (holds.update_hold(index, hold, accounts), accounts.read(from.0));
-        accounts.write(from.0, &Account { held: source.held - prior.amount + amount, ..source });
-        self.emit_event(Event::HoldChanged { from, to, hold_id, amount, expiry_slot });
+    fn change_hold(&mut self, holds: &mut Holds, index: u32, hold: &Hold) {
+        let (from, to, Hold { hold_id, amount, .. }) = (hold.get_from(), hold.get_to(), *hold);
+        let (prior, source) = (holds.update_hold(index, hold), self.state.accounts.read(from.0));
+        self.state.accounts.write(from.0, &Account { held: source.held - prior.amount + amount, ..source });
+        self.emit_event(match hold.get_expiry() {
+            Expiry::Slot(expiry_slot) => Event::HoldChanged { from, to, hold_id, amount, expiry_slot },
+            Expiry::Deadline(deadline_ms) => {
+                Event::TimedHoldChanged { from, to, hold_id, amount, deadline_ms }
+            }
+        });
     }
 }
 
 impl State {
-    /// Frees the funds of a hold that was removed from the table.
-    pub(super) fn close_hold(&self, hold: &Hold, reason: HoldCloseReason) -> Event {
-        let Hold { from, to, hold_id, amount, .. } = *hold;
+    /// Removes `hold`, which is at `index`, and frees its funds.
+    pub(super) fn close_hold(
+        &self,
+        holds: &mut Holds,
+        index: u32,
+        hold: &Hold,
+        reason: HoldCloseReason,
+    ) -> Event {
+        let (from, to, Hold { hold_id, amount, .. }) = (hold.get_from(), hold.get_to(), *hold);
+        holds.remove_hold(index, &self.accounts);
         let account = self.accounts.read(from.0);
         self.accounts.write(from.0, &Account { held: account.held - amount, ..account });
         Event::HoldClosed { from, to, hold_id, amount, reason }

@@ -2,7 +2,7 @@
 
 use mesa_types::limits::MAX_SEAT_ORDERS;
 use mesa_types::state::{Account, Market, Order};
-use mesa_types::{AccountId, Code, Event, Funding, MarketId, Quote, SelfTrade, Side, Slot, TimeInForce};
+use mesa_types::{AccountId, Code, Event, Expiry, Funding, MarketId, Quote, SelfTrade, Side, TimeInForce};
 use parking_lot::MutexGuard;
 
 use super::matching::{
@@ -37,7 +37,7 @@ impl<'a> Context<'a> {
     }
 
     pub(super) fn is_suspended(&self, book: &Book, seat_index: u32) -> bool {
-        self.rules.has_suspension && book.get_seat(seat_index).is_cancel_due(self.slot)
+        self.rules.has_suspension && book.get_seat(seat_index).is_cancel_due(self.clock)
     }
 
     /// Whether the market has room for `quote`, or an order that `quote` can evict.
@@ -69,8 +69,14 @@ impl<'a> Context<'a> {
         let mut book = self.lock_book(market)?;
         let (account, side) = self.check_seat_transfer(&book, id, amount)?;
         require_condition(account.get_available() >= amount, Code::InsufficientFunds)?;
+        let seat_index = book.find_seat(account.wallet);
+        let has_capacity = || {
+            let max_seat_count = self.state.get_limits().capacity.max_seats as usize / self.state.books.len();
+            !self.rules.has_capacities || book.as_tables().0.len() < max_seat_count
+        };
+        require_condition(seat_index.is_some() || has_capacity(), Code::CapacityExhausted)?;
         self.emit_event(self.state.debit_account(id, amount));
-        let seat_index = self.find_seat(&book).unwrap_or_else(|_| book.append_seat(account.wallet));
+        let seat_index = seat_index.unwrap_or_else(|| book.append_seat(account.wallet));
         book.update_seat(seat_index, |seat| *get_funds(seat, side).0 += amount);
         Ok(())
     }
@@ -132,17 +138,17 @@ impl<'a> Context<'a> {
         time_in_force: TimeInForce,
         self_trade: SelfTrade,
         funding: Funding,
-        expiry_slot: Option<Slot>,
+        expiry: Option<Expiry>,
     ) -> Result<(), Code> {
         let book = &mut *self.lock_book(market)?;
         require_condition(!book.is_cancel_only(), Code::CancelOnly)?;
         let can_rest = time_in_force.can_rest();
-        if let Some(slot) = expiry_slot {
+        if let Some(expiry) = expiry {
             require_condition(
-                can_rest && (Slot(1)..=Order::MAX_EXPIRY_SLOT).contains(&slot),
+                can_rest && (1..=Order::MAX_EXPIRY_VALUE).contains(&expiry.get_value()),
                 Code::InvalidParameter,
             )?;
-            require_condition(slot >= self.slot, Code::OrderExpired)?;
+            require_condition(!expiry.has_passed(self.clock), Code::OrderExpired)?;
         }
         let requirement = check_quote(book.get_market(), &quote)?;
         let (source, funds) = self.check_funding(book, quote.side, time_in_force, funding)?;
@@ -152,8 +158,8 @@ impl<'a> Context<'a> {
                 book.find_order(seat_index, quote.client_order_id).is_none(),
                 Code::DuplicateOrderId,
             )?;
-            let has_capacity =
-                self.fits_market(book, &quote) && book.get_seat(seat_index).order_count < MAX_SEAT_ORDERS;
+            let has_capacity = self.fits_market(book, &quote)
+                && book.get_seat(seat_index).get_order_count() < MAX_SEAT_ORDERS;
             require_condition(has_capacity, Code::LimitExceeded)?;
         }
         require_condition(funds >= requirement, Code::InsufficientFunds)?;
@@ -190,7 +196,7 @@ impl<'a> Context<'a> {
             && result.remainder > 0
             && let Source::Seat(seat_index) = source
         {
-            self.rest_quote(book, seat_index, Quote { quantity: result.remainder, ..quote }, expiry_slot);
+            self.rest_quote(book, seat_index, Quote { quantity: result.remainder, ..quote }, expiry);
         }
         Ok(())
     }
@@ -201,7 +207,7 @@ impl<'a> Context<'a> {
         book: &mut Book,
         seat_index: u32,
         mut quote: Quote,
-        expiry_slot: Option<Slot>,
+        expiry: Option<Expiry>,
     ) {
         if let Some((order_index, _)) = find_evicted_order(book, quote.side) {
             self.emit_event(matching::cancel_order(book, order_index));
@@ -209,7 +215,7 @@ impl<'a> Context<'a> {
         if quote.quantity > 1 && self.state.fault.try_fire(LedgerFault::WrongRemainder) {
             quote.quantity -= 1;
         }
-        self.emit_event(matching::rest_quote(book, seat_index, &quote, expiry_slot));
+        self.emit_event(matching::rest_quote(book, seat_index, &quote, expiry));
     }
 
     fn find_own_order(&self, book: &Book, client_order_id: u64) -> Result<u32, Code> {
@@ -248,14 +254,14 @@ impl<'a> Context<'a> {
         Ok(())
     }
 
-    pub(super) fn schedule_cancel(&mut self, market: MarketId, cancel_at_slot: Slot) -> Result<(), Code> {
+    pub(super) fn schedule_cancel(&mut self, market: MarketId, expiry: Expiry) -> Result<(), Code> {
         let mut book = self.lock_book(market)?;
         let seat_index = self.find_seat(&book)?;
         // Otherwise orders that are due for cancellation could be filled again.
         let has_stale_orders =
-            self.is_suspended(&book, seat_index) && book.get_seat(seat_index).order_count > 0;
+            self.is_suspended(&book, seat_index) && book.get_seat(seat_index).get_order_count() > 0;
         require_condition(!self.rules.removes_stale_orders || !has_stale_orders, Code::SeatSuspended)?;
-        book.update_seat(seat_index, |seat| seat.cancel_at_slot = cancel_at_slot);
+        book.update_seat(seat_index, |seat| seat.set_scheduled_cancel(Some(expiry)));
         Ok(())
     }
 }

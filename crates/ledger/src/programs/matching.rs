@@ -3,7 +3,7 @@
 use mesa_types::limits::MAX_MARKET_ORDERS;
 use mesa_types::receipt::OrderChange;
 use mesa_types::state::{Market, Order, Seat};
-use mesa_types::{Code, Event, Quote, SelfTrade, Side, Slot, WalletId};
+use mesa_types::{BlockClock, Code, Event, Expiry, Quote, SelfTrade, Side, WalletId};
 
 use super::require_condition;
 use crate::book::Book;
@@ -17,14 +17,14 @@ const MAX_PREVIEW_STEPS: usize = 256;
 /// Decides which resting orders are stale, and can no longer be filled.
 #[derive(Clone, Copy)]
 pub(super) struct Staleness {
-    pub(super) slot: Slot,
+    pub(super) clock: BlockClock,
     pub(super) includes_suspended_seats: bool,
 }
 
 impl Staleness {
     pub(super) fn is_stale(self, book: &Book, order: &Order) -> bool {
-        order.get_expiry_slot().is_some_and(|expiry_slot| expiry_slot < self.slot)
-            || self.includes_suspended_seats && book.get_seat(order.seat).is_cancel_due(self.slot)
+        order.get_expiry().is_some_and(|expiry| expiry.has_passed(self.clock))
+            || self.includes_suspended_seats && book.get_seat(order.seat).is_cancel_due(self.clock)
     }
 }
 
@@ -70,31 +70,18 @@ fn describe_order(book: &Book, order: &Order, quantity: u64) -> OrderChange {
     OrderChange { market: book.id, wallet, client_order_id, side: order.get_side(), price, quantity }
 }
 
-pub(super) fn rest_quote(
-    book: &mut Book,
-    seat_index: u32,
-    quote: &Quote,
-    expiry_slot: Option<Slot>,
-) -> Event {
-    let Quote { client_order_id, side, price, quantity } = *quote;
+pub(super) fn rest_quote(book: &mut Book, seat_index: u32, quote: &Quote, expiry: Option<Expiry>) -> Event {
+    let Quote { side, price, quantity, .. } = *quote;
     let requirement = compute_payment(book.get_market(), side, price, quantity);
     book.update_seat(seat_index, |seat| {
         let (free, locked) = get_funds(seat, side);
         *free -= requirement;
         *locked += requirement;
-        seat.order_count += 1;
+        seat.set_order_count(seat.get_order_count() + 1);
     });
     let wallet = book.get_seat(seat_index).wallet;
-    let mut order = Order {
-        price,
-        quantity,
-        client_order_id,
-        seat: seat_index,
-        wallet,
-        side: side as u8,
-        ..Order::default()
-    };
-    order.set_expiry_slot(expiry_slot);
+    let mut order = Order::new(seat_index, wallet, quote);
+    order.set_expiry(expiry);
     book.insert_order(order);
     Event::OrderPlaced(describe_order(book, &order, quantity))
 }
@@ -113,7 +100,7 @@ pub(super) fn release_order(book: &mut Book, order_index: u32, remaining: u64) -
         let (free, locked) = get_funds(seat, order.get_side());
         *free += amount;
         *locked -= amount;
-        seat.order_count -= u16::from(remaining == 0);
+        seat.set_order_count(seat.get_order_count() - u16::from(remaining == 0));
     });
     book.set_order_quantity(order_index, remaining);
     describe_order(book, &order, quantity)
@@ -198,7 +185,7 @@ pub(super) fn match_quote(
             book.update_seat(order.seat, |seat| {
                 *get_funds(seat, maker_side).1 -= maker_payment;
                 *get_funds(seat, quote.side).0 += taker_payment;
-                seat.order_count -= u16::from(remaining == 0);
+                seat.set_order_count(seat.get_order_count() - u16::from(remaining == 0));
             });
             book.set_order_quantity(index, remaining);
             events.push(Event::Fill { maker: describe_order(book, &order, quantity), remaining });

@@ -9,20 +9,21 @@ mod guardians;
 mod holds;
 mod markets;
 mod matching;
+mod payment_ids;
 mod payments;
 mod quotes;
 mod registry;
 mod version_1;
 
 use mesa_types::cost::EVENT_COST;
-use mesa_types::receipt::BalanceChange;
-use mesa_types::state::{Account, Wallet};
+use mesa_types::receipt::{BalanceChange, HoldCloseReason};
+use mesa_types::state::{Account, TemporarySequence, Wallet};
 use mesa_types::{
-    AccountId, AssetId, BlockHeader, BlockId, Code, Event, Funding, Instruction, ReceiptList, Resource,
-    RuleSet, Slot, TransactionId, WalletId,
+    AccountId, AssetId, BlockClock, BlockHeader, BlockId, Code, Event, Expiry, Funding, Instruction,
+    ReceiptList, Resource, RuleSet, TransactionId, WalletId,
 };
 
-pub use self::governance::check_approval;
+pub use self::governance::{check_approval, check_capacity_approval};
 use crate::entry::{Entry, VerifiedTransaction};
 use crate::fault::LedgerFault;
 use crate::memory::prefetch_for_write;
@@ -114,9 +115,13 @@ impl State {
     /// Executes any entry.
     pub fn execute_exclusive(&mut self, header: &BlockHeader, entry: &Entry, output: &mut ExecutionOutput) {
         let outcome = self.run_entry(header, entry, output).and_then(|registry_write| match registry_write {
-            Some(transaction) => {
-                Ok(registry::run_instruction(self, header.slot, &transaction.body, &mut output.events)?)
-            }
+            Some(transaction) => Ok(registry::run_instruction(
+                self,
+                RuleSet::from_version(header.rules_version),
+                header.slot,
+                &transaction.body,
+                &mut output.events,
+            )?),
             None => Ok(()),
         });
         output.push_receipt(entry, outcome);
@@ -138,33 +143,39 @@ impl State {
         output: &mut ExecutionOutput,
     ) -> Result<Option<&'a VerifiedTransaction>, Failure> {
         let transaction = entry.transaction.as_ref().map_err(|(code, _)| *code)?;
-        let BlockHeader { slot, rules_version, .. } = *header;
         let mut context = Context {
             state: self,
-            slot,
-            rules_version,
-            rules: RuleSet::from_version(rules_version),
+            clock: header.get_clock(),
+            height: header.height,
+            rules_version: header.rules_version,
+            rules: RuleSet::from_version(header.rules_version),
             transaction,
+            transaction_id: &entry.id,
             output,
             event_limit: usize::MAX,
+            record_index: None,
         };
         let sender = context.check_rejection()?;
-        context.consume_nonce();
+        context.consume_nonce(&sender)?;
         context.check_approvals(&sender)?;
         context.take_fee()?;
         require_condition(transaction.is_declared, Code::UndeclaredResource)?;
+        if let Some(position) = transaction.body.get_identity().get_position() {
+            return context.run_with_ids(position).map(|()| None);
+        }
         let completion = context.run_instruction(&transaction.body.instruction)?;
         Ok((completion == Completion::NeedsRegistry).then_some(transaction))
     }
 
     /// Runs the end-of-block steps and appends the block receipt.
     pub fn finish_block(&mut self, header: &BlockHeader, block_id: BlockId, output: &mut ExecutionOutput) {
-        let (slot, clears_due_cancels) =
-            (header.slot, !RuleSet::from_version(header.rules_version).has_suspension);
+        let (clock, clears_due_cancels) =
+            (header.get_clock(), !RuleSet::from_version(header.rules_version).has_suspension);
         let expired: Vec<_> =
-            self.holds.get_mut().iter_expired(slot).take(MAX_EXPIRED_HOLDS_PER_BLOCK).collect();
+            self.holds.get_mut().iter_expired(clock).take(MAX_EXPIRED_HOLDS_PER_BLOCK).collect();
         let treasury = (output.fee_total > 0).then_some(self.global.treasury);
-        let written = expired.iter().map(|(_, hold)| hold.from).chain(treasury).map(|id| id.0).collect();
+        let written =
+            expired.iter().map(|(_, hold)| hold.get_from()).chain(treasury).map(|id| id.0).collect();
         let checkpoint = self.checkpoint.as_mut().expect("finish_block follows begin_block");
         checkpoint.accounts.extend(&self.accounts, written);
 
@@ -172,27 +183,32 @@ impl State {
             output.events.push(self.credit_account(treasury, output.fee_total));
         }
         for (index, hold) in expired {
-            self.holds.get_mut().remove(index, &self.accounts);
-            output.events.push(self.close_hold(&hold, mesa_types::receipt::HoldCloseReason::Expired));
+            output.events.push(self.close_hold(
+                &mut self.holds.lock(),
+                index,
+                &hold,
+                HoldCloseReason::Expired,
+            ));
         }
         for book in self.books.iter_mut().map(|book| book.get_mut()) {
             while output.events.len() < MAX_BLOCK_RECEIPT_EVENTS
-                && let Some(seat_index) = book.find_due_cancel(slot, clears_due_cancels)
+                && let Some(seat_index) = book.find_due_cancel(clock, clears_due_cancels)
             {
                 if clears_due_cancels {
-                    book.update_seat(seat_index, |seat| seat.cancel_at_slot = Slot(0));
+                    book.update_seat(seat_index, |seat| seat.set_scheduled_cancel(None));
                 }
                 matching::cancel_all(book, seat_index, &mut output.events);
             }
         }
         for book in self.books.iter_mut().map(|book| book.get_mut()) {
             while output.events.len() < MAX_BLOCK_RECEIPT_EVENTS
-                && let Some(order_index) = book.find_expired_order(slot)
+                && let Some(order_index) = book.find_expired_order(clock)
             {
                 output.events.push(Event::OrderExpired(matching::release_order(book, order_index, 0)));
             }
         }
-        self.activate_min_fee(slot);
+        self.activate_min_fee(clock.slot);
+        self.temporary_sequences.get_mut().remove_expired(clock);
         output.receipts.push(TransactionId(block_id.0), Code::Applied, 0, &output.events);
         output.events.clear();
     }
@@ -247,16 +263,28 @@ impl State {
 /// One transaction in execution.
 struct Context<'a> {
     state: &'a State,
-    slot: Slot,
+    clock: BlockClock,
+    height: u64,
     rules_version: u8,
     rules: &'static RuleSet,
     transaction: &'a VerifiedTransaction,
+    transaction_id: &'a TransactionId,
     output: &'a mut ExecutionOutput,
     /// The transaction fails if it has more events. Only an atomic batch has a limit.
     event_limit: usize,
+    /// The index in the sender's log of the record that the instruction's payment id will append.
+    record_index: Option<u64>,
 }
 
 impl Context<'_> {
+    /// Runs an instruction that has a payment id, or is in an atomic batch. None of those writes the registry.
+    #[inline(never)]
+    fn run_shared_instruction(&mut self, instruction: &Instruction) -> Outcome {
+        let completion = self.run_instruction(instruction)?;
+        assert!(completion == Completion::Applied, "{instruction:?} writes the registry");
+        Ok(())
+    }
+
     #[inline(always)]
     fn run_instruction(&mut self, instruction: &Instruction) -> Result<Completion, Failure> {
         match *instruction {
@@ -276,6 +304,10 @@ impl Context<'_> {
             | Instruction::CreateFreezableAsset { .. }
             | Instruction::SetGuardians { .. }
             | Instruction::ApproveChange(_)
+            | Instruction::ApproveCapacity(_)
+            | Instruction::SetAcceptance { .. }
+            | Instruction::SetRegistrar { .. }
+            | Instruction::RestrictOpening { .. }
             | Instruction::CreateMarket { .. } => return Ok(Completion::NeedsRegistry),
             Instruction::Deposit { market, account, amount } => {
                 self.deposit_funds(market, account, amount)?
@@ -287,7 +319,24 @@ impl Context<'_> {
                 self.place_order(market, quote, time_in_force, self_trade, funding, None)?;
             }
             Instruction::PlaceExpiringOrder { market, quote, time_in_force, self_trade, expiry_slot } => {
-                self.place_order(market, quote, time_in_force, self_trade, Funding::Seat, Some(expiry_slot))?;
+                self.place_order(
+                    market,
+                    quote,
+                    time_in_force,
+                    self_trade,
+                    Funding::Seat,
+                    Some(Expiry::Slot(expiry_slot)),
+                )?;
+            }
+            Instruction::PlaceTimedOrder { market, quote, time_in_force, self_trade, deadline_ms } => {
+                self.place_order(
+                    market,
+                    quote,
+                    time_in_force,
+                    self_trade,
+                    Funding::Seat,
+                    Some(Expiry::Deadline(deadline_ms)),
+                )?;
             }
             Instruction::ReduceOrder { market, client_order_id, quantity } => {
                 self.reduce_order(market, client_order_id, quantity)?
@@ -297,9 +346,40 @@ impl Context<'_> {
             }
             Instruction::ReplaceQuotes { market, ref quotes } => self.replace_quotes(market, quotes)?,
             Instruction::ScheduleCancel { market, cancel_at_slot } => {
-                self.schedule_cancel(market, cancel_at_slot)?
+                self.schedule_cancel(market, Expiry::Slot(cancel_at_slot))?
             }
-            Instruction::PlaceHold { leg, expiry_slot, .. } => self.place_hold(leg, expiry_slot)?,
+            Instruction::PlaceHold { leg, expiry_slot, .. } => {
+                self.place_hold(leg, Expiry::Slot(expiry_slot), None)?
+            }
+            Instruction::ScheduleTimedCancel { market, deadline_ms } => {
+                self.schedule_cancel(market, Expiry::Deadline(deadline_ms))?
+            }
+            Instruction::PlaceTimedHold { leg, deadline_ms, .. } => {
+                self.place_hold(leg, Expiry::Deadline(deadline_ms), None)?
+            }
+            Instruction::RequestAcceptance { leg, deadline_ms, .. } => self.place_hold(
+                leg,
+                Expiry::Deadline(deadline_ms),
+                Some(self.transaction.get_terms_hashes()[0]),
+            )?,
+            Instruction::AcceptHold { from, to, hold_id, terms_hash, .. } => {
+                self.answer_hold((from, to, hold_id), terms_hash, None)?
+            }
+            Instruction::RejectHold { from, to, hold_id, terms_hash, reason } => {
+                self.answer_hold((from, to, hold_id), terms_hash, Some(reason))?
+            }
+            Instruction::ExtendTimedHold { from, to, hold_id, added_amount, deadline_ms } => {
+                self.extend_hold((from, to, hold_id), added_amount, Expiry::Deadline(deadline_ms))?
+            }
+            Instruction::ReservePaymentLog { account, page_count, max_step, max_deposit } => {
+                self.reserve_payment_log(account, page_count, max_step, max_deposit)?
+            }
+            Instruction::ReleasePaymentLog { account, page_count, max_step } => {
+                self.release_payment_log(account, page_count, max_step)?
+            }
+            Instruction::CancelPayments | Instruction::ImportPayments { .. } => {
+                unreachable!("a well-formed {instruction:?} has payment ids")
+            }
             Instruction::CaptureHold { from, to, hold_id, amount }
             | Instruction::CaptureHoldWithReference { from, to, hold_id, amount, .. } => {
                 self.capture_hold((from, to, hold_id), amount, false)?;
@@ -308,7 +388,7 @@ impl Context<'_> {
                 self.capture_hold((from, to, hold_id), amount, true)?
             }
             Instruction::ExtendHold { from, to, hold_id, added_amount, expiry_slot } => {
-                self.extend_hold((from, to, hold_id), added_amount, expiry_slot)?
+                self.extend_hold((from, to, hold_id), added_amount, Expiry::Slot(expiry_slot))?
             }
             Instruction::VoidHold { from, to, hold_id } => self.void_hold((from, to, hold_id))?,
             Instruction::RotateKey { key } => self.rotate_key(self.get_sender(), key)?,
@@ -330,7 +410,7 @@ impl Context<'_> {
     }
 
     fn get_staleness(&self) -> matching::Staleness {
-        matching::Staleness { slot: self.slot, includes_suspended_seats: self.rules.removes_stale_orders }
+        matching::Staleness { clock: self.clock, includes_suspended_seats: self.rules.removes_stale_orders }
     }
 
     fn get_sender(&self) -> WalletId {
@@ -346,36 +426,48 @@ impl Context<'_> {
         self.output.events.push(event);
     }
 
-    /// Applies rejection rules 4 to 8 and returns the sender's wallet.
+    /// Applies rejection rules 4 to 7, and returns the sender's wallet.
     fn check_rejection(&self) -> Result<Wallet, Code> {
         let VerifiedTransaction { body, sender_key, cosigner_keys, fee_units, .. } = self.transaction;
         let (envelope, wallets, min_fee) = (&body.envelope, &self.state.wallets, self.state.global.min_fee);
-        require_condition(self.slot <= envelope.expiry_slot, Code::Expired)?;
+        require_condition(!body.get_expiry().has_passed(self.clock), Code::Expired)?;
         require_condition(envelope.fee >= min_fee.saturating_mul((*fee_units).into()), Code::FeeTooLow)?;
         require_condition(body.iter_signers().all(|wallet| wallet.0 < wallets.len()), Code::UnknownSigner)?;
         let sender = wallets.read(envelope.wallet.0);
-        let read_trade_sequence = || self.state.trade_sequences.lock().read_sequence(envelope.wallet);
-        let is_granted = || read_trade_sequence().is_granted();
+        let is_granted = || self.state.trade_sequences.lock().read_sequence(envelope.wallet).is_granted();
         let is_sender_authorized =
             body.accepts_sender_key(sender_key, &sender, self.rules_version, min_fee, is_granted);
         let are_cosigners_authorized =
             body.cosigners.iter().zip(cosigner_keys).all(|(wallet, key)| wallets.read(wallet.0).key == *key);
         require_condition(is_sender_authorized && are_cosigners_authorized, Code::UnauthorizedKey)?;
-        let next_nonce =
-            if body.has_trade_nonce(self.rules_version) { read_trade_sequence().nonce } else { sender.nonce };
-        require_condition(envelope.nonce == next_nonce && envelope.nonce != u64::MAX, Code::WrongNonce)?;
         Ok(sender)
     }
 
+    /// Applies rejection rules 8 and 9, and then increments the nonce.
     #[inline]
-    fn consume_nonce(&self) {
-        let (body, wallet) = (&self.transaction.body, self.get_sender());
-        if body.has_trade_nonce(self.rules_version) {
-            self.state.trade_sequences.lock().update_sequence(wallet, |sequence| sequence.nonce += 1);
+    fn consume_nonce(&self, sender: &Wallet) -> Result<(), Code> {
+        let (body, wallet, nonce) =
+            (&self.transaction.body, self.get_sender(), self.transaction.body.envelope.nonce);
+        let check_nonce =
+            |next_nonce| require_condition(nonce == next_nonce && nonce != u64::MAX, Code::WrongNonce);
+        if let Some((sequence, name)) = self.transaction.get_temporary_sequence() {
+            let mut sequences = self.state.temporary_sequences.lock();
+            let (index, next_nonce) = sequences.find_nonce(wallet, name);
+            check_nonce(next_nonce)?;
+            require_condition(!sequence.is_too_long(self.clock.time_ms), Code::SequenceTooLong)?;
+            sequences.store_sequence(
+                index,
+                &TemporarySequence::new(wallet, name, sequence.deadline_ms, nonce + 1),
+            );
+        } else if body.has_trade_nonce(self.rules_version) {
+            let mut sequences = self.state.trade_sequences.lock();
+            check_nonce(sequences.read_sequence(wallet).nonce)?;
+            sequences.update_sequence(wallet, |sequence| sequence.nonce += 1);
         } else {
-            let wallets = &self.state.wallets;
-            wallets.write(wallet.0, &Wallet { nonce: body.envelope.nonce + 1, ..wallets.read(wallet.0) });
+            check_nonce(sender.nonce)?;
+            self.state.wallets.write(wallet.0, &Wallet { nonce: nonce + 1, ..*sender });
         }
+        Ok(())
     }
 
     fn take_fee(&mut self) -> Result<(), Code> {

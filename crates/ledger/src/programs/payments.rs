@@ -8,16 +8,22 @@ use super::{Context, Failure, Outcome, require_condition};
 use crate::fault::LedgerFault;
 
 impl Context<'_> {
-    /// Returns the source account.
+    /// Runs `check_route` up to the acceptance check, and returns both accounts.
     #[inline]
-    pub(super) fn check_route(&self, leg: Leg) -> Result<Account, Code> {
+    pub(super) fn check_accounts(&self, leg: Leg) -> Result<(Account, Account), Code> {
         require_condition(leg.amount != 0, Code::InvalidAmount)?;
         let (from, to) = (self.state.get_account(leg.from)?, self.state.get_account(leg.to)?);
         require_condition(from.asset == to.asset, Code::AssetMismatch)?;
         self.require_signer(from.wallet)?;
         require_condition(!from.is_frozen() && !to.is_frozen(), Code::Frozen)?;
-        require_condition(from.get_available() >= leg.amount, Code::InsufficientFunds)?;
-        Ok(from)
+        Ok((from, to))
+    }
+
+    #[inline]
+    fn check_route(&self, leg: Leg) -> Result<(), Code> {
+        let (from, to) = self.check_accounts(leg)?;
+        self.check_acceptance(Some(from.wallet), to.wallet)?;
+        require_condition(from.get_available() >= leg.amount, Code::InsufficientFunds)
     }
 
     #[inline]
@@ -39,12 +45,22 @@ impl Context<'_> {
         self.require_signer(source.wallet)?;
         require_condition(!source.is_frozen(), Code::Frozen)?;
         for (index, payment) in payments.iter().enumerate() {
-            if let Err(code) = self.transfer_funds(payment.to_leg(from)) {
-                self.emit_event(Event::PaymentFailed { index: index as u8, code });
-                self.output.first_skip_code.get_or_insert(code);
-            }
+            self.run_payment(index, payment.to_leg(from));
         }
         Ok(())
+    }
+
+    /// Runs the payment at `index` of a batch, and returns its code.
+    #[inline]
+    pub(super) fn run_payment(&mut self, index: usize, leg: Leg) -> Code {
+        let Err(code) = self.transfer_funds(leg) else { return Code::Applied };
+        self.fail_payment(index, code);
+        code
+    }
+
+    pub(super) fn fail_payment(&mut self, index: usize, code: Code) {
+        self.emit_event(Event::PaymentFailed { index: index as u8, code });
+        self.output.first_skip_code.get_or_insert(code);
     }
 
     pub(super) fn settle_legs(&mut self, legs: &[Leg]) -> Outcome {
@@ -84,7 +100,8 @@ impl Context<'_> {
         account_id: AccountId,
         amount: u64,
     ) -> Result<(), Code> {
-        let (asset, _) = self.check_issuance(asset_id, account_id, amount)?;
+        let (asset, account) = self.check_issuance(asset_id, account_id, amount)?;
+        self.check_acceptance(None, account.wallet)?;
         let supply = asset.supply.checked_add(amount).ok_or(Code::Overflow)?;
         self.state.assets.write(asset_id.0, &Asset { supply, ..asset });
         self.emit_event(self.state.credit_account(account_id, amount));

@@ -24,7 +24,7 @@ fn find_equal_order(book: &Book, seat_index: u32, quote: &Quote) -> Option<u32> 
     book.find_order(seat_index, quote.client_order_id).filter(|order_index| {
         let order = book.get_order(*order_index);
         (order.get_side(), order.price, order.quantity) == (quote.side, quote.price, quote.quantity)
-            && order.get_expiry_slot().is_none()
+            && order.get_expiry().is_none()
     })
 }
 
@@ -44,7 +44,7 @@ impl Context<'_> {
             kept_orders[index] = find_equal_order(book, seat_index, quote).filter(|_| !is_suspended);
         }
         self.check_event_limit(
-            usize::from(book.get_seat(seat_index).order_count).saturating_sub(quotes.len()),
+            usize::from(book.get_seat(seat_index).get_order_count()).saturating_sub(quotes.len()),
         )?;
         for order_index in book.list_seat_orders(seat_index) {
             if !kept_orders.contains(&Some(order_index)) {

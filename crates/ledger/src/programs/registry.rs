@@ -2,9 +2,10 @@
 
 use mesa_crypto::is_weak_key;
 use mesa_types::limits::MAX_MARKETS;
-use mesa_types::state::{Account, Asset, Market, MarketTables, Policy, Wallet};
+use mesa_types::state::{Account, Asset, Limits, Market, MarketTables, Policy, Wallet};
 use mesa_types::{
-    AccountId, AssetId, Code, Event, Instruction, MarketId, PublicKey, Slot, TransactionBody, WalletId,
+    AccountId, AssetId, Code, Event, Instruction, MarketId, PublicKey, RuleSet, Slot, TransactionBody,
+    WalletId,
 };
 use parking_lot::Mutex;
 
@@ -19,6 +20,7 @@ const MAX_DECIMALS: u8 = 18;
 /// Runs an instruction that writes the registry.
 pub(super) fn run_instruction(
     state: &mut State,
+    rules: &RuleSet,
     slot: Slot,
     body: &TransactionBody,
     events: &mut Vec<Event>,
@@ -27,10 +29,10 @@ pub(super) fn run_instruction(
     match body.instruction {
         Instruction::OpenWallet { key } => {
             require_condition(!is_weak_key(&key), Code::InvalidKey)?;
-            require_condition(
-                state.wallets.len().max(state.accounts.len()) < MAX_TABLE_RECORDS,
-                Code::LimitExceeded,
-            )?;
+            require_condition(state.may_open_records(rules, body), Code::NotAuthorized)?;
+            let capacity = state.get_limits().capacity;
+            check_table_length(rules, state.wallets.len(), capacity.max_wallets)?;
+            check_table_length(rules, state.accounts.len(), capacity.max_accounts)?;
             let record = Wallet { key, last_account: AccountId::NONE, ..Wallet::default() };
             let wallet = WalletId(state.wallets.push(&record));
             events.push(Event::WalletOpened { wallet });
@@ -41,7 +43,11 @@ pub(super) fn run_instruction(
             require_condition(asset.0 < state.assets.len(), Code::UnknownAsset)?;
             let is_new = state.iter_wallet_accounts(wallet).all(|(_, account)| account.asset != asset);
             require_condition(is_new, Code::AccountExists)?;
-            require_condition(state.accounts.len() < MAX_TABLE_RECORDS, Code::LimitExceeded)?;
+            require_condition(
+                body.is_authorized_by(wallet) || state.may_open_records(rules, body),
+                Code::NotAuthorized,
+            )?;
+            check_table_length(rules, state.accounts.len(), state.get_limits().capacity.max_accounts)?;
             events.push(append_account(state, wallet, asset));
         }
         Instruction::CreateAsset { issuer, decimals, symbol }
@@ -74,15 +80,58 @@ pub(super) fn run_instruction(
             events.push(Event::MarketCreated { market: id });
         }
         Instruction::SetGuardians { ref guardians, threshold, requires_approval } => {
-            state.set_guardians(body, &Policy::new(guardians, threshold, requires_approval))?
+            state.set_guardians(rules, body, &Policy::new(guardians, threshold, requires_approval), events)?
         }
         Instruction::ApproveChange(ref approval) => events.extend(state.approve_change(slot, approval)?),
+        Instruction::ApproveCapacity(ref approval) => events.extend(state.approve_capacity(slot, approval)?),
+        Instruction::SetAcceptance { requires_acceptance } => {
+            events.push(state.set_acceptance(rules, body, requires_acceptance)?)
+        }
+        Instruction::SetRegistrar { wallet, is_registrar } => {
+            require_condition(is_operator_signer, Code::NotAuthorized)?;
+            events.push(state.set_registrar(rules, wallet, is_registrar)?);
+        }
+        Instruction::RestrictOpening { is_opening_restricted } => {
+            require_condition(is_operator_signer, Code::NotAuthorized)?;
+            state.store_limits(&Limits {
+                is_opening_restricted: is_opening_restricted.into(),
+                ..state.get_limits()
+            });
+            events.push(Event::OpeningRestricted { is_opening_restricted });
+        }
         _ => unreachable!("run_entry returns only registry instructions"),
     }
     Ok(())
 }
 
+/// Checks that a table of wallets or accounts can grow from `length`.
+fn check_table_length(rules: &RuleSet, length: u32, capacity: u32) -> Result<(), Code> {
+    match rules.has_capacities {
+        true => require_condition(length < capacity, Code::CapacityExhausted),
+        false => require_condition(length < MAX_TABLE_RECORDS, Code::LimitExceeded),
+    }
+}
+
 impl State {
+    /// Returns the limits record, or the default one.
+    pub fn get_limits(&self) -> Limits {
+        self.limits.as_table().get(0).unwrap_or_default()
+    }
+
+    pub(super) fn store_limits(&mut self, limits: &Limits) {
+        self.limits.store_record(self.limits.as_table().len().checked_sub(1), limits);
+    }
+
+    fn may_open_records(&self, rules: &RuleSet, body: &TransactionBody) -> bool {
+        let is_registrar = |wallet| {
+            wallet == self.global.operator
+                || self.find_policy(wallet).is_some_and(|policy| policy.is_registrar())
+        };
+        !rules.has_capacities
+            || self.get_limits().is_opening_restricted == 0
+            || body.iter_signers().any(|wallet| body.is_authorized_by(wallet) && is_registrar(wallet))
+    }
+
     /// Iterates over a wallet's accounts, the newest first.
     pub(crate) fn iter_wallet_accounts(
         &self,

@@ -18,7 +18,7 @@ impl Context<'_> {
         quotes: &[Quote],
     ) -> Outcome {
         let seat = *book.get_seat(seat_index);
-        let other_order_count = book.count_orders() - seat.order_count as usize;
+        let other_order_count = book.count_orders() - seat.get_order_count() as usize;
         let mut funds_by_side = [seat.quote_free + seat.quote_locked, seat.base_free + seat.base_locked];
         for (index, quote) in quotes.iter().enumerate() {
             let mut reserve_funds = || {
@@ -31,7 +31,7 @@ impl Context<'_> {
             reserve_funds().map_err(|code| Failure { code, index: index as u16 })?;
         }
         if let Some(index) = find_crossing_quote(book, seat_index, quotes) {
-            self.output.cost += EVENT_COST * u64::from(seat.order_count);
+            self.output.cost += EVENT_COST * u64::from(seat.get_order_count());
             return Err(Failure { code: Code::WouldCross, index: index as u16 });
         }
         matching::cancel_all(book, seat_index, &mut self.output.events);

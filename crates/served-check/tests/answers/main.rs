@@ -77,7 +77,7 @@ fn a_store_that_loses_the_changes_to_any_table_is_reported() {
         |block| {
             let seats =
                 Arc::make_mut(&mut block.delta).markets.iter_mut().flat_map(|market| &mut market.seats.0);
-            seats.for_each(|(_, seat)| seat.cancel_at_slot.0 = 0);
+            seats.for_each(|(_, seat)| seat.set_scheduled_cancel(None));
         },
         |block| {
             let orders =

@@ -56,8 +56,8 @@ impl StateView<'_> {
         let read_hold = |key @ &(_, hold_id, from, index)| {
             reader.read_record(index, key, |hold| {
                 hold.amount != 0
-                    && (hold.hold_id, hold.from) == (hold_id, from)
-                    && [hold.from, hold.to].contains(&account)
+                    && (hold.hold_id, hold.get_from()) == (hold_id, from)
+                    && [hold.get_from(), hold.get_to()].contains(&account)
             })
         };
         keys.map(read_hold).collect()
@@ -126,7 +126,7 @@ impl StateView<'_> {
         })?;
         let orders = orders.unwrap_or_default();
         if after_sequence.is_none() && orders.len() < limit {
-            let expected = self.get_seat(market, wallet)?.map_or(0, |seat| seat.order_count as usize);
+            let expected = self.get_seat(market, wallet)?.map_or(0, |seat| seat.get_order_count() as usize);
             if orders.len() != expected {
                 let (height, actual) = (self.get_position().height, orders.len());
                 return Err(StorageError::Inconsistent {

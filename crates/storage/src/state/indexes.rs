@@ -12,8 +12,8 @@ use super::table_index::RecordIndex;
 pub(crate) struct HoldIndex(pub BTreeSet<(AccountId, u64, AccountId, u32)>);
 
 fn list_hold_keys(index: u32, hold: &Hold) -> impl Iterator<Item = (AccountId, u64, AccountId, u32)> {
-    let accounts = (hold.amount != 0).then_some([hold.from, hold.to]).into_iter().flatten();
-    accounts.map(move |account| (account, hold.hold_id, hold.from, index))
+    let accounts = (hold.amount != 0).then_some([hold.get_from(), hold.get_to()]).into_iter().flatten();
+    accounts.map(move |account| (account, hold.hold_id, hold.get_from(), index))
 }
 
 impl RecordIndex for HoldIndex {

@@ -137,7 +137,7 @@ mod tests {
     #[test]
     fn a_reader_is_left_a_bounded_number_of_records_to_update() {
         let (table, index) = (Table::new(&[]), TableIndex::<HoldIndex>::new(0, &[]));
-        let hold = Hold { to: AccountId(1), amount: 1, ..Hold::default() };
+        let hold = Hold::new(AccountId(0), AccountId(1), 0, 1, mesa_types::Expiry::Deadline(1));
         for height in 1..=100 {
             let indexes = (height - 1) * 1000..height * 1000;
             let delta = TableDelta(indexes.map(|index| (index, hold)).collect());

@@ -229,14 +229,14 @@ fn draw_state_delta(random: &mut Random, state: &StateTables, height: u64) -> St
         0 => Hold::default(),
         to => {
             let from = AccountId(random.draw_below(3));
-            Hold { from, to: AccountId(to), hold_id: index.into(), amount: height, expiry_slot: Slot(0) }
+            Hold::new(from, AccountId(to), index.into(), height, mesa_types::Expiry::Slot(Slot(0)))
         }
     });
     let id = random.draw_below(3).min(state.markets.len() as u32);
     let tables = state.markets.get(id as usize).cloned().unwrap_or_default();
     let seats = random.draw_delta(tables.seats.len(), |_, index| Seat {
         wallet: WalletId(index),
-        order_count: 1,
+        count_field: 1,
         base_free: height,
         ..Seat::default()
     });
@@ -245,7 +245,7 @@ fn draw_state_delta(random: &mut Random, state: &StateTables, height: u64) -> St
         quantity: random.draw_below(4).into(),
         sequence: height * 1000 + u64::from(index),
         wallet: WalletId(random.draw_below(2)),
-        side: random.draw_below(2) as u8,
+        side_field: random.draw_below(2) as u8,
         ..Order::default()
     });
     let mut market = Market::default();
@@ -269,7 +269,7 @@ fn draw_state_delta(random: &mut Random, state: &StateTables, height: u64) -> St
         )),
         governance: is_due(11).then(|| Governance::new(set).into()),
         min_fee: is_due(13).then_some(height),
-        scheduled_set: None,
+        ..StateDelta::default()
     }
 }
 

@@ -55,10 +55,10 @@ pub fn assert_view_matches(view: &StateView<'_>, model: &ChainModel) {
     assert_eq!(view.list_markets(), state.markets.iter().map(|tables| tables.market).collect::<Vec<_>>());
     for account in (0..4).map(AccountId) {
         let mut expected = state.holds.clone();
-        expected.retain(|hold| hold.amount > 0 && (hold.from == account || hold.to == account));
-        expected.sort_by_key(|hold| (hold.hold_id, hold.from));
+        expected.retain(|hold| hold.amount > 0 && (hold.get_from() == account || hold.get_to() == account));
+        expected.sort_by_key(|hold| (hold.hold_id, hold.get_from()));
         assert_pages_match(&expected, |last, limit| {
-            view.list_holds(account, last.map(|hold| (hold.hold_id, hold.from)), limit)
+            view.list_holds(account, last.map(|hold| (hold.hold_id, hold.get_from())), limit)
         });
     }
     assert_eq!(view.get_order_book(MarketId(state.markets.len() as u32), 1), Ok(None));
@@ -83,7 +83,7 @@ pub fn assert_view_matches(view: &StateView<'_>, model: &ChainModel) {
             });
             // The model's seats are random, so some contradict the orders.
             match view.list_orders(id, wallet, None, usize::MAX) {
-                result if orders.len() == seat.map_or(0, |seat| seat.order_count as usize) => {
+                result if orders.len() == seat.map_or(0, |seat| seat.get_order_count() as usize) => {
                     assert_eq!(result, Ok(orders))
                 }
                 result => assert!(matches!(result, Err(StorageError::Inconsistent { .. })), "{result:?}"),

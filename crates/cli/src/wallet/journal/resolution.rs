@@ -121,7 +121,13 @@ async fn has_distinct_reference(
     else {
         return Ok(false);
     };
-    match client.build_capture(&HoldInfo { from, to, hold_id, amount, expiry_slot: Slot(0) }, amount).await {
+    match client
+        .build_capture(
+            &HoldInfo { from, to, hold_id, amount, expiry_slot: Slot(0), deadline_ms: None },
+            amount,
+        )
+        .await
+    {
         Ok(capture) => Ok(get_capture_reference(&capture) != Some(reference)),
         // The other machine may have read the hold's reference before it was pruned.
         Err(error)
