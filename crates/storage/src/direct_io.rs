@@ -33,6 +33,23 @@ impl AlignedBuffer {
         self.0.resize(self.0.len().max(length.div_ceil(ALIGNMENT)), AlignedBlock::zeroed());
         &mut bytemuck::cast_slice_mut(&mut self.0)[..length]
     }
+
+    /// Reads the blocks that have the `length` bytes at `offset`, up to the end of `file`, and returns their range.
+    fn read_file(&mut self, file: &NamedFile, offset: u64, length: usize) -> io::Result<Range<u64>> {
+        let skipped = offset as usize % ALIGNMENT;
+        let (start, mut filled) = (offset - skipped as u64, 0);
+        let bytes = self.reserve_bytes((skipped + length).next_multiple_of(ALIGNMENT));
+        // Only the end of the file yields an unaligned count.
+        while filled < bytes.len() && filled.is_multiple_of(ALIGNMENT) {
+            match file.file.read_bytes(&mut bytes[filled..], start + filled as u64) {
+                Ok(0) => break,
+                Ok(count) => filled += count,
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(start..start + filled as u64)
+    }
 }
 
 /// Switches `file` to direct I/O and returns whether that succeeded. If not, the aligned calls go through the page
@@ -142,23 +159,26 @@ impl DirectReader {
 
     /// Buffers at least `length` bytes at `offset`, or up to the end of the file.
     fn fill_buffer(&mut self, offset: u64, length: usize) -> io::Result<()> {
-        let skipped = offset as usize % ALIGNMENT;
-        let (start, mut filled) = (offset - skipped as u64, 0);
-        let bytes = self.buffer.reserve_bytes((skipped + length).next_multiple_of(ALIGNMENT));
-        self.buffered = start..start;
-        // Only the end of the file yields an unaligned count.
-        while filled < bytes.len() && filled.is_multiple_of(ALIGNMENT) {
-            match self.file.file.read_bytes(&mut bytes[filled..], start + filled as u64) {
-                Ok(0) => break,
-                Ok(count) => filled += count,
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                Err(error) => return Err(error),
-            }
-        }
-        self.buffered.end += filled as u64;
-        self.read_byte_count += filled as u64;
+        self.buffered = 0..0;
+        self.buffered = self.buffer.read_file(&self.file, offset, length)?;
+        self.read_byte_count += self.buffered.end - self.buffered.start;
         Ok(())
     }
+}
+
+/// Passes the `length` bytes at `offset` of `file`, which may use direct I/O, to `use_bytes`.
+pub(crate) fn read_unaligned<T>(
+    file: &NamedFile,
+    offset: u64,
+    length: usize,
+    use_bytes: impl FnOnce(&[u8]) -> T,
+) -> Result<T> {
+    let mut buffer = AlignedBuffer::default();
+    let buffered = buffer.read_file(file, offset, length).add_context("read", &file.path)?;
+    if offset + length as u64 > buffered.end {
+        return Err(io::ErrorKind::UnexpectedEof.into()).add_context("read", &file.path);
+    }
+    Ok(use_bytes(&buffer.get_bytes()[(offset - buffered.start) as usize..][..length]))
 }
 
 impl Read for DirectReader {

@@ -23,6 +23,7 @@ mod history_reader;
 mod log;
 mod records;
 pub mod salvage;
+pub mod segments;
 mod set_proofs;
 mod snapshot;
 mod state;

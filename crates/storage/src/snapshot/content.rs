@@ -1,4 +1,4 @@
-//! Reads the specification's encoding of a snapshot, from a full file or from a diff and its ancestors.
+//! Reads the specification's encoding of a snapshot, from a full file, a manifest, or a diff and its ancestors.
 
 use std::io::{self, BufReader, Read};
 use std::path::{Path, PathBuf};
@@ -13,18 +13,22 @@ use crate::DirectReader;
 use crate::directory::find_sibling_snapshot;
 use crate::error::{Result, StorageError};
 use crate::files::{Metadata, NamedFile};
+use crate::segments::content::SegmentedContent;
+use crate::segments::{MANIFEST_MAGIC, is_manifest};
 
 const STREAM_BUFFER_BYTES: usize = 1 << 20;
 
 enum StoredFile {
     Cached(NamedFile),
     Direct(Mutex<DirectReader>),
+    Segments(Box<SegmentedContent>),
 }
 
 impl StoredFile {
     fn read_into(&self, buffer: &mut [u8], offset: u64) -> Result<()> {
         match self {
             Self::Cached(file) => file.read_into(buffer, offset),
+            Self::Segments(content) => content.read_into(buffer, offset),
             Self::Direct(_) if buffer.is_empty() => Ok(()),
             Self::Direct(reader) => {
                 let (length, mut reader) = (buffer.len(), reader.lock());
@@ -79,7 +83,7 @@ pub struct SnapshotContent {
 }
 
 impl SnapshotContent {
-    /// Opens the snapshot at `path`. The ancestors of a diff must be beside it.
+    /// Opens the snapshot at `path`. The files of a manifest and the ancestors of a diff must be beside it.
     pub fn open(path: &Path) -> Result<Self> {
         Self::open_with(path, StoredFile::Cached)
     }
@@ -95,6 +99,11 @@ impl SnapshotContent {
             let file = NamedFile::open(&next_path)?;
             let (length, file, mut magic) = (file.get_length()?, wrap_file(file), [0; 8]);
             file.read_into(&mut magic, 0)?;
+            if magic == MANIFEST_MAGIC && diffs.is_empty() {
+                let content = SegmentedContent::open(path)?;
+                let (full_length, full_file) = (content.length, StoredFile::Segments(content.into()));
+                return Ok(Self { path: path.to_owned(), diffs, full_file, full_length });
+            }
             if magic != DIFF_MAGIC {
                 return Self { path: path.to_owned(), diffs, full_file: file, full_length: length }
                     .check_length()?
@@ -131,6 +140,11 @@ impl SnapshotContent {
             ));
         }
         Ok(self)
+    }
+
+    /// Returns the path that it was opened with.
+    pub fn get_path(&self) -> &Path {
+        &self.path
     }
 
     /// Returns the length of the encoding.
@@ -221,9 +235,9 @@ impl Read for ContentStream {
     }
 }
 
-/// Returns a stream of the snapshot at `path` if that is a diff, which the auditor cannot read by itself.
+/// Returns a stream of the snapshot at `path` if that is a manifest or a diff, which the auditor cannot read by itself.
 pub fn open_diff_snapshot(path: &Path) -> io::Result<Option<Box<dyn Read + Send>>> {
-    if !is_diff_snapshot(path) {
+    if !is_diff_snapshot(path) && !is_manifest(path) {
         return Ok(None);
     }
     Ok(Some(Box::new(SnapshotContent::open(path).map_err(io::Error::other)?.into_reader())))

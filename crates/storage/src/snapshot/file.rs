@@ -14,11 +14,12 @@ use super::content::SnapshotContent;
 use super::diff::DIFF_MAGIC;
 use crate::error::{Result, StorageError};
 use crate::files::{NamedFile, check_version, encode};
+use crate::segments::MANIFEST_MAGIC;
 
 const MAGIC: [u8; 8] = *b"MESASNAP";
 const BASE_VERSION: u32 = 1;
-pub(super) const HEADER_BYTES: usize = 188;
-pub(super) const FIRST_TABLE_OFFSET: u64 = (HEADER_BYTES + size_of::<Global>()) as u64;
+pub(crate) const HEADER_BYTES: usize = 188;
+pub(crate) const FIRST_TABLE_OFFSET: u64 = (HEADER_BYTES + size_of::<Global>()) as u64;
 
 /// The block after which a snapshot was taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -72,7 +73,13 @@ impl SnapshotHeader {
     fn read_with_version(path: &Path) -> Result<(u32, Self)> {
         let mut bytes = [0; HEADER_BYTES];
         NamedFile::open(path)?.read_into(&mut bytes, 0)?;
-        Self::decode(&bytes, &[MAGIC, DIFF_MAGIC], path)
+        Self::decode(&bytes, &[MAGIC, DIFF_MAGIC, MANIFEST_MAGIC], path)
+    }
+
+    /// Returns the known version and the header with which the specification's encoding starts.
+    pub(crate) fn decode_full(bytes: &[u8], path: &Path) -> Result<(u32, Self)> {
+        let (version, header) = Self::decode(bytes, &[MAGIC], path)?;
+        check_snapshot_version(path, version).map(|()| (version, header))
     }
 
     fn decode(bytes: &[u8], magic_numbers: &[[u8; 8]], path: &Path) -> Result<(u32, Self)> {
@@ -84,7 +91,7 @@ impl SnapshotHeader {
         Ok((version, header))
     }
 
-    pub(super) fn encode(&self, version: u32) -> Vec<u8> {
+    pub(crate) fn encode(&self, version: u32) -> Vec<u8> {
         encode(&(MAGIC, version, self))
     }
 }
@@ -260,8 +267,7 @@ impl SnapshotReader {
 
     fn read_header(&mut self) -> Result<SnapshotHeader> {
         let bytes = self.read_records::<u8>(HEADER_BYTES)?;
-        let (version, header) = SnapshotHeader::decode(&bytes, &[MAGIC], &self.file.path)?;
-        check_snapshot_version(&self.file.path, version)?;
+        let (version, header) = SnapshotHeader::decode_full(&bytes, &self.file.path)?;
         self.version = version;
         Ok(header)
     }
