@@ -174,7 +174,11 @@ async fn executed_payment_is_not_open_when_the_store_loses_its_nonce() {
     fixture.confirm_empty_blocks(10);
     assert_refused(&fixture, "lookUpTransaction", params).await;
     assert_submission_refused(&fixture, &batch).await;
-    assert_refused(&fixture, "submit", json!({ "transactions": encode_all(&batch) })).await;
+    let statuses = fixture.submit_transactions(&batch).await;
+    assert!(
+        matches!(&statuses[..], [TransactionStatus::Refused { error }] if error.get_name().is_retryable())
+    );
+    assert!(fixture.chain.mismatches.lock().drain(..).next().is_some());
 }
 
 /// Gives the second entry the receipt of the first.
