@@ -2,14 +2,12 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, anyhow};
+use anyhow::anyhow;
 use futures_util::future::join_all;
-use futures_util::{StreamExt, TryStreamExt};
-use mesa_client::api::limits::MAX_PAGE_ITEMS;
-use mesa_client::api::methods::{GetNonces, GetStatus};
+use mesa_client::api::methods::GetStatus;
 use mesa_client::api::{ReadMethod, ReadOptions, Response, Status};
 use mesa_client::{ClientError, Connection};
-use mesa_types::{Slot, WalletId};
+use mesa_types::Slot;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
@@ -83,25 +81,5 @@ impl Endpoints {
             tokio::time::sleep(RETRY_DELAY).await;
         }
         Err(last_error)
-    }
-
-    /// Fetches the confirmed nonce of each of `wallets` into a table of `wallet_count` entries.
-    pub async fn fetch_nonces(&self, wallets: &[WalletId], wallet_count: u32) -> anyhow::Result<Vec<u64>> {
-        let slot = self.find_highest_status(|status| status.confirmed_slot.0).confirmed_slot;
-        let fetch_page = async |(call_index, page): (usize, &[WalletId])| {
-            let method = GetNonces { wallets: page.to_vec() };
-            let response = self.read(call_index, &method, ReadOptions::CONFIRMED.with_min_slot(slot)).await?;
-            anyhow::Ok(method.wallets.into_iter().zip(response.value))
-        };
-        let pages = futures_util::stream::iter(wallets.chunks(MAX_PAGE_ITEMS).enumerate());
-        let mut pages = pages.map(fetch_page).buffer_unordered(BULK_CALL_COUNT);
-        let mut nonces = vec![0; wallet_count as usize];
-        while let Some(page) = pages.try_next().await? {
-            for (wallet, nonce) in page {
-                nonces[wallet.to_index()] =
-                    nonce.with_context(|| format!("wallet {wallet} does not exist"))?;
-            }
-        }
-        Ok(nonces)
     }
 }

@@ -17,8 +17,8 @@ use tokio::runtime::Handle;
 
 use self::replacement::Replacement;
 use self::starvation::Starvation;
-use crate::load::{LoadContext, LoadRecord};
-use crate::measurements::{find_longest_gap, list_confirmation_times};
+use crate::load::LoadContext;
+use crate::measurements::Measurements;
 use crate::report::FaultReport;
 use crate::sites::SiteNetwork;
 
@@ -465,11 +465,11 @@ fn poll_validators(cluster: &LocalCluster) -> Vec<Option<Readiness>> {
 
 /// Sets each `resume_ms` to the longest interval without a confirmation after the injection, unless the
 /// confirmations ended before the schedule did.
-pub(crate) fn add_resume_times(reports: &mut [FaultReport], record: &LoadRecord, duration_us: u64) {
-    let times_us = list_confirmation_times(record);
-    let has_resumed = times_us.last().is_some_and(|time_us| *time_us >= duration_us);
+pub(crate) fn add_resume_times(reports: &mut [FaultReport], measurements: &Measurements) {
+    let has_resumed = measurements.gaps_us.iter().any(|gap| gap.end > measurements.last_arrival_us);
     for report in reports {
-        let gap_us = find_longest_gap(&times_us, (report.injected_at_ms * 1e3) as u64);
+        let gaps = measurements.gaps_us.iter().filter(|gap| gap.end as f64 > report.injected_at_ms * 1e3);
+        let gap_us = gaps.map(|gap| gap.end - gap.start).max().unwrap_or(0);
         report.resume_ms = has_resumed.then_some(gap_us as f64 / 1e3);
     }
 }

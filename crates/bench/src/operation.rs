@@ -16,6 +16,9 @@ use serde::{Deserialize, Serialize};
 /// The wallets that sign besides the sender.
 pub type Cosigners = ShortList<WalletId, { MAX_SIGNERS - 1 }>;
 
+/// A workload, in order of `time_us`.
+pub type Operations = Box<dyn Iterator<Item = Operation> + Send>;
+
 /// The key of every wallet that a workload opens.
 static NEW_WALLET_KEY: LazyLock<PublicKey> =
     LazyLock::new(|| derive_wallet_key(WalletId(0)).get_public_key());
@@ -117,6 +120,16 @@ impl Operation {
                 Class::Market
             }
             _ => Class::Payment,
+        }
+    }
+
+    /// Estimates the memory that the signed transaction takes in a schedule.
+    pub(crate) fn estimate_signed_bytes(&self) -> usize {
+        320 + match &self.action {
+            Action::Settle { legs } => 100 * legs.len(),
+            Action::TransferBatch { payments, .. } => 30 * payments.len(),
+            Action::ReplaceQuotes { orders, .. } => 25 * orders.len(),
+            _ => 0,
         }
     }
 

@@ -11,8 +11,8 @@ use crate::checker::{CheckReport, Violation};
 use crate::counters::Breakdown;
 use crate::heavy::HeavyClientReport;
 use crate::histogram::{LatencyHistogram, Percentiles};
-use crate::load::ValidatorUsage;
-use crate::measurements::{Counts, Latencies, Measurements};
+use crate::load::{GeneratorUsage, ValidatorUsage};
+use crate::measurements::{Counts, Interval, Latencies, Measurements};
 use crate::routing::Shard;
 
 const REPORT_VERSION: u32 = 1;
@@ -39,6 +39,8 @@ pub struct Report {
     pub by_class: ClassReport,
     /// The latencies of the operations that the workload marks as `unaffected`.
     pub unaffected: Option<LatencyReport>,
+    /// The latencies of `--light-rate`. They are also part of the totals.
+    pub light_clients: Option<LatencyReport>,
     /// By the validator that reported first.
     pub confirm_ms_by_validator: BTreeMap<String, Percentiles>,
     /// By the client's site, with `--sites`.
@@ -52,9 +54,9 @@ pub struct Report {
     pub heavy_client: Option<HeavyClientReport>,
     #[serde(flatten)]
     pub notifications: Option<crate::NotificationReport>,
-    /// The wallet that sent the most transactions.
+    /// The wallet that sent the most of the first transactions.
     pub busiest_wallet: Option<WalletReport>,
-    /// The latency of refused first submissions.
+    /// From a transaction's scheduled time to its first refusal.
     pub refusal_ms: Option<Percentiles>,
     /// The highest p99 of a scheduled second.
     pub worst_second_p99_ms: f64,
@@ -79,7 +81,11 @@ pub struct Report {
     pub validators: Vec<ValidatorUsage>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub gateways: Vec<ValidatorUsage>,
-    pub timeline: Vec<SecondReport>,
+    /// Each load generator's CPU time, stolen time, memory and lateness.
+    pub generators: Vec<GeneratorUsage>,
+    /// By second.
+    pub timeline: Vec<IntervalReport>,
+    pub minutes: Vec<IntervalReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
     shard: Option<ShardData>,
 }
@@ -132,24 +138,62 @@ pub struct FaultReport {
     pub ready_ms: Option<f64>,
 }
 
+/// One second or minute. The percentiles are rounded up by under 1%, and are 0 without samples.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SecondReport {
-    /// The transactions that were scheduled in this second, to which `missed` and the latencies refer.
+pub struct IntervalReport {
+    /// The transactions that were scheduled in this interval, to which `missed`, `refused` and the latencies refer.
     pub submitted: u64,
     pub missed: u64,
-    /// The confirmations that arrived in this second.
+    pub refused: u64,
+    /// The confirmations that arrived in this interval.
     pub arrived: u64,
     pub p50_ms: f64,
     pub p99_ms: f64,
     pub max_ms: f64,
-    #[serde(default)]
+    /// Without the misses.
+    pub confirmed_p99_ms: f64,
+    pub payment_p99_ms: f64,
     pub market_p99_ms: f64,
-    #[serde(default)]
+    pub unaffected_p99_ms: f64,
+    pub light_p99_ms: f64,
     pub finalize_p99_ms: f64,
+    pub refusal_p99_ms: f64,
+    pub scheduling_lag_p99_ms: f64,
     /// The longest time between two of the confirmations that `arrived`.
-    #[serde(default)]
     pub longest_gap_ms: f64,
+    /// That of the largest node.
     pub max_memory_bytes: u64,
+    pub generator_memory_bytes: u64,
+    /// The most that a load machine lost to its hypervisor in one second.
+    pub generator_stolen_cores: f64,
+}
+
+impl From<&Interval> for IntervalReport {
+    fn from(interval: &Interval) -> Self {
+        let mut confirm = interval.payment.clone();
+        confirm.merge_histogram(&interval.market);
+        Self {
+            submitted: confirm.count_samples(),
+            missed: interval.missed,
+            refused: interval.refusal.count_samples(),
+            arrived: interval.arrived,
+            p50_ms: confirm.compute_quantile_ms(0.5, 0),
+            p99_ms: confirm.compute_p99_ms(),
+            max_ms: confirm.compute_quantile_ms(1.0, 0),
+            confirmed_p99_ms: confirm.compute_quantile_ms(0.99, interval.missed),
+            payment_p99_ms: interval.payment.compute_p99_ms(),
+            market_p99_ms: interval.market.compute_p99_ms(),
+            unaffected_p99_ms: interval.unaffected.compute_p99_ms(),
+            light_p99_ms: interval.light.compute_p99_ms(),
+            finalize_p99_ms: interval.finalize.compute_p99_ms(),
+            refusal_p99_ms: interval.refusal.compute_p99_ms(),
+            scheduling_lag_p99_ms: interval.scheduling_lag.compute_p99_ms(),
+            longest_gap_ms: interval.longest_gap_us as f64 / 1e3,
+            max_memory_bytes: interval.max_memory_bytes,
+            generator_memory_bytes: interval.generator_memory_bytes,
+            generator_stolen_cores: interval.generator_stolen_us as f64 / 1e6,
+        }
+    }
 }
 
 impl From<&Latencies> for LatencyReport {
@@ -161,29 +205,16 @@ impl From<&Latencies> for LatencyReport {
 impl Report {
     /// Summarizes `measurements`. The caller adds the faults, the check and the violations.
     pub(crate) fn new(workload: String, measurements: Measurements, shard: Option<Shard>) -> Self {
-        let Measurements { counts, ref payment, ref market, ref unaffected, ref reads, .. } = measurements;
+        let Measurements { counts, ref payment, ref market, ref unaffected, ref light, ref reads, .. } =
+            measurements;
         let mut all_classes = payment.clone();
         all_classes.merge_latencies(market);
-        let timeline: Vec<_> = (measurements.seconds.iter())
-            .map(|second| {
-                let Percentiles { p50: p50_ms, p99: p99_ms, max: max_ms, .. } =
-                    second.confirm.compute_percentiles();
-                let (submitted, missed, arrived) =
-                    (second.confirm.count_samples(), second.missed, second.arrived);
-                SecondReport {
-                    submitted,
-                    missed,
-                    arrived,
-                    p50_ms,
-                    p99_ms,
-                    max_ms,
-                    market_p99_ms: second.market_confirm.compute_percentiles().p99,
-                    finalize_p99_ms: second.finalize.compute_percentiles().p99,
-                    longest_gap_ms: second.longest_gap_us as f64 / 1e3,
-                    max_memory_bytes: second.max_memory_bytes,
-                }
-            })
-            .collect();
+        let timeline = Vec::from_iter(measurements.seconds.iter().map(IntervalReport::from));
+        let summarize_minute = |seconds: &[Interval]| {
+            let mut minute = Interval::default();
+            seconds.iter().for_each(|second| minute.merge_interval(second));
+            IntervalReport::from(&minute)
+        };
         let elapsed_us = measurements.duration_us.max(measurements.last_confirmation_us).max(1);
         let read_report = ReadReport {
             submitted: reads.count_samples(),
@@ -193,7 +224,8 @@ impl Report {
         };
         let (gateways, validators): (Vec<_>, Vec<_>) =
             measurements.validators.iter().cloned().partition(|usage| usage.is_gateway);
-        let compute_cpu = |nodes: &[_]| compute_cpu_per_transaction(nodes, &counts, shard.is_some());
+        let own_count = shard.is_none().then_some(measurements.outcome_count);
+        let compute_cpu = |nodes: &[_]| compute_cpu_per_transaction(nodes, own_count);
         Self {
             report_version: REPORT_VERSION,
             workload,
@@ -207,6 +239,7 @@ impl Report {
             latency: (&all_classes).into(),
             by_class: ClassReport { payment: payment.into(), market: market.into() },
             unaffected: (unaffected.confirm.count_samples() > 0).then(|| unaffected.into()),
+            light_clients: (light.confirm.count_samples() > 0).then(|| light.into()),
             confirm_ms_by_validator: summarize_groups(&measurements.confirm_by_validator),
             confirm_ms_by_site: summarize_groups(&measurements.confirm_by_site),
             emulation_lag_ms: (measurements.emulation_lag.count_samples() > 0)
@@ -218,11 +251,7 @@ impl Report {
                 wallet: busiest.wallet,
                 submitted: busiest.submitted,
                 confirm_ms: busiest.confirm.compute_percentiles(),
-                p99_ms_by_second: busiest
-                    .seconds
-                    .iter()
-                    .map(|second| second.compute_percentiles().p99)
-                    .collect(),
+                p99_ms_by_second: busiest.seconds.iter().map(|second| second.compute_p99_ms()).collect(),
             }),
             refusal_ms: (measurements.refusal_latency.count_samples() > 0)
                 .then(|| measurements.refusal_latency.compute_percentiles()),
@@ -243,7 +272,9 @@ impl Report {
             violations: Vec::new(),
             validators,
             gateways,
+            generators: measurements.generators.clone(),
             timeline,
+            minutes: measurements.seconds.chunks(60).map(summarize_minute).collect(),
             shard: shard.map(|shard| ShardData { shard, measurements }),
         }
     }
@@ -254,17 +285,13 @@ fn summarize_groups(groups: &BTreeMap<String, LatencyHistogram>) -> BTreeMap<Str
 }
 
 /// Averages over the validators that ran throughout, or over all if none did. A shard sees only its own
-/// confirmations, so it divides by the entries that the validators executed.
-fn compute_cpu_per_transaction(validators: &[ValidatorUsage], counts: &Counts, is_shard: bool) -> f64 {
+/// confirmations, so it has no `own_count`, and divides by the entries that the validators executed.
+fn compute_cpu_per_transaction(validators: &[ValidatorUsage], own_count: Option<u64>) -> f64 {
     let has_complete_usage = validators.iter().any(|usage| usage.is_complete);
     let (mut cpu_us, mut transaction_count) = (0, 0);
     for usage in validators.iter().filter(|usage| usage.is_complete == has_complete_usage) {
         cpu_us += usage.cpu_us;
-        transaction_count += if is_shard {
-            usage.executed_transactions
-        } else {
-            counts.confirmed + counts.confirmed_after_timeout
-        };
+        transaction_count += own_count.unwrap_or(usage.executed_transactions);
     }
     (cpu_us as f64 * 100.0 / transaction_count.max(1) as f64).round() / 100.0
 }
@@ -328,6 +355,9 @@ impl fmt::Display for Report {
         if let Some(unaffected) = self.unaffected {
             write_row("  unaffected wallets", &unaffected.confirm_ms)?;
         }
+        if let Some(light_clients) = self.light_clients {
+            write_row("  light clients", &light_clients.confirm_ms)?;
+        }
         if let Some(WalletReport { wallet, submitted, confirm_ms, .. }) = &self.busiest_wallet {
             write_row(
                 "  busiest wallet",
@@ -375,10 +405,28 @@ impl fmt::Display for Report {
             write_row("  scheduling lag", &scheduling_lag_ms)?;
         }
         write_row("scheduling lag, ms", &self.scheduling_lag_ms)?;
+        for GeneratorUsage { shard, busy_cores, stolen_cores, peak_memory_bytes, scheduling_lag_ms } in
+            &self.generators
+        {
+            let (lag_ms, memory_mib) = (scheduling_lag_ms.p99, peak_memory_bytes >> 20);
+            write_row(
+                &format!("  generator {shard}"),
+                &format!("p99 {lag_ms:.1}, {busy_cores} cores busy, {stolen_cores} stolen, {memory_mib} MiB"),
+            )?;
+        }
         if let Some(lag_ms) = self.emulation_lag_ms {
             write_row("emulation lag, ms", &lag_ms)?;
         }
         write_row("worst second p99, ms", &format!("{:.1}", self.worst_second_p99_ms))?;
+        if self.seconds > 60.0 {
+            for (index, minute) in self.minutes.iter().enumerate().filter(|(_, minute)| minute.submitted > 0)
+            {
+                let IntervalReport { payment_p99_ms, market_p99_ms, missed, .. } = minute;
+                let row =
+                    format!("payments {payment_p99_ms:.1}, markets {market_p99_ms:.1}, {missed} missed");
+                write_row(&format!("  minute {index} p99"), &row)?;
+            }
+        }
         write_row("longest gap, ms", &format!("{:.1}", self.longest_confirmation_gap_ms))?;
         let get_maximum =
             |get_value: fn(&ValidatorUsage) -> u64| self.validators.iter().map(get_value).max().unwrap_or(0);
@@ -395,11 +443,17 @@ impl fmt::Display for Report {
         if !timeouts.is_empty() {
             write_row("  TIMEOUTs", &timeouts.join(", "))?;
         }
-        let Counts { hedged, failovers, resubmitted_after_failover, resubmitted_after_timeout, .. } =
-            self.counts;
+        let Counts {
+            hedged,
+            failovers,
+            resubmitted_after_failover,
+            resubmitted_after_timeout,
+            gap_fills,
+            ..
+        } = self.counts;
         if hedged + failovers + resubmitted_after_timeout > 0 || !self.refusals_by_reason.is_empty() {
             let resubmitted = format!(
-                "{hedged} hedged, {resubmitted_after_failover} after {failovers} failovers, {resubmitted_after_timeout} unanswered"
+                "{hedged} hedged, {resubmitted_after_failover} after {failovers} failovers, {resubmitted_after_timeout} unanswered, {gap_fills} gap fills"
             );
             write_row("resubmitted", &format!("{resubmitted}, refusals {:?}", self.refusals_by_reason))?;
         }

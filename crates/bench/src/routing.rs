@@ -2,7 +2,6 @@
 
 use std::str::FromStr;
 
-use mesa_client::routing::hash_to_index;
 use mesa_types::WalletId;
 
 /// The part of a workload that one load machine sends.
@@ -20,7 +19,7 @@ impl Shard {
 
     /// Whether this shard sends the transactions of `wallet`.
     pub fn contains(&self, wallet: WalletId) -> bool {
-        compute_shard_index(wallet, self.count) == self.index
+        wallet.to_index() % self.count == self.index
     }
 }
 
@@ -34,9 +33,4 @@ impl FromStr for Shard {
         (text.split_once('/').and_then(parse).filter(|shard| shard.index < shard.count))
             .ok_or_else(|| format!("shard is {text:?}, expected I/N with I from 0 to N - 1"))
     }
-}
-
-/// Maps `wallet` to an index below `count`, identically on every machine and independently of its home validator.
-fn compute_shard_index(wallet: WalletId, count: usize) -> usize {
-    hash_to_index(u64::from(wallet.0) << 2, count)
 }

@@ -9,7 +9,6 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, ensure};
 use mesa_client::api::methods::{GetGenesis, GetWallet};
 use mesa_client::api::{GenesisInfo, ReadOptions};
-use mesa_client::routing::compute_home_index;
 use mesa_emulation::SiteMap;
 use mesa_testnet::{InitialState, LocalCluster, StateLayout, TestNetwork, derive_wallet_key};
 use mesa_types::{AssetId, Slot, WalletId};
@@ -19,13 +18,15 @@ use crate::checker::{Checker, ViolationKind, Violations};
 use crate::counters::{CounterIncreases, scrape_validators};
 use crate::endpoints::Endpoints;
 use crate::history::{HISTORY_VERSION, HistoryHeader};
-use crate::load::{LoadContext, LoadRecord, LoadSettings, SenderPlan, SenderRecord, run_load};
+use crate::load::{LoadContext, LoadSettings, MeterSettings, Schedule, SenderPlan, Signers, run_load};
 use crate::measurements::Measurements;
+use crate::nonces::NonceTable;
+use crate::recorder::{OutcomeLog, Recorder, open_history_channel};
 use crate::report::FaultReport;
-use crate::schedule::{Schedule, SigningContext};
+use crate::schedule::SigningContext;
 use crate::sites::SiteNetwork;
-use crate::subscribers::Subscribers;
-use crate::{HeavyClient, Operation, Report, Shard, write_json_lines};
+use crate::subscribers::{Subscribers, Timing};
+use crate::{HeavyClient, Operations, Report, Shard};
 
 /// The senders connect this long before the first transaction is due.
 const CONNECT_LEAD_TIME: Duration = Duration::from_millis(500);
@@ -85,8 +86,12 @@ pub struct Benchmark {
     pub description: String,
     /// The genesis state. It must not be the demo state.
     pub state: InitialState,
-    /// The whole workload, in order of `time_us`.
-    pub operations: Box<dyn Iterator<Item = Operation>>,
+    /// The whole workload.
+    pub operations: Operations,
+    /// The time before which every operation is due.
+    pub duration_us: u64,
+    /// The wallets of the light clients.
+    pub light_wallets: std::ops::Range<u32>,
     /// The part of the workload to send. With a value, the report can be merged.
     pub shard: Option<Shard>,
     /// The start of the timed phase. The default is as soon as possible.
@@ -110,6 +115,8 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
         description,
         state,
         operations,
+        duration_us,
+        light_wallets,
         shard,
         start_time,
         settings,
@@ -121,9 +128,13 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
     let (InitialState::Workload(layout) | InitialState::Trace(layout)) = state else {
         anyhow::bail!("the state is the demo state, expected a benchmark state");
     };
-    if let Some(path) = &history_path {
-        std::fs::File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
-    }
+    ensure!(
+        settings.warmup_seconds == 0 || settings.warmup_seconds * 1_000_000 < duration_us,
+        "--warmup-seconds is {}, expected less than the workload's {:.1} s",
+        settings.warmup_seconds,
+        duration_us as f64 / 1e6
+    );
+    let history_file = history_path.as_deref().map(Recorder::create_history_file).transpose()?;
     let runtime = Runtime::new()?;
     let (mut running, mut addresses, snapshot_path) = open_target(&target, state)?;
     let (genesis, slot) = runtime.block_on(fetch_genesis(&addresses, &layout))?;
@@ -137,17 +148,21 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
         Some(network) => SenderPlan::from_sites(network, home_count),
         None => SenderPlan::new(&addresses, home_count, settings.sender_thread_count),
     };
-    let (records, duration_us) =
-        sign_workload(&runtime, &addresses[..home_count], &plan, &context, operations, shard)?;
-    ensure!(
-        settings.warmup_seconds == 0 || settings.warmup_seconds * 1_000_000 < duration_us,
-        "--warmup-seconds is {}, expected less than the workload's {:.1} s",
-        settings.warmup_seconds,
-        duration_us as f64 / 1e6
-    );
+    let mut nonces = NonceTable::new(shard.unwrap_or(Shard::WHOLE), layout.wallet_count);
+    if running.cluster.is_none() {
+        let fetch_nonces =
+            async { nonces.fetch_nonces(&wait_for_mempools(&addresses[..home_count]).await?).await };
+        run_step("Fetching the nonces", || runtime.block_on(fetch_nonces))?;
+    }
+    let (_signers, schedules) = run_step("Signing the first transactions", || {
+        let (signers, schedules) =
+            Signers::start(context, operations, nonces, &plan, settings.sign_ahead_bytes)?;
+        signers.wait_until_idle();
+        Ok((signers, schedules))
+    })?;
     let create_checker = || {
         run_step("Loading the genesis state into the checker", || {
-            Checker::new(&all_addresses, &genesis, Some(layout), snapshot_path.as_deref())
+            Checker::new(&all_addresses, &genesis, Some(layout), snapshot_path.as_deref(), None)
         })
     };
     let mut checker = (check_mode == CheckMode::Live).then(create_checker).transpose()?;
@@ -161,7 +176,13 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
     let timeout_us = settings.get_timeout_us(genesis.genesis.slot_duration_ms);
     let load_context = Arc::new(LoadContext {
         settings,
-        timeout_us,
+        meter: MeterSettings {
+            timeout_us,
+            warmup_seconds: settings.warmup_seconds,
+            retries_refusals: settings.retries_refusals,
+            light_wallets,
+        },
+        shard: shard.unwrap_or(Shard::WHOLE),
         chain_id: genesis.chain_id,
         addresses: addresses.clone(),
         home_count,
@@ -171,39 +192,40 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
         start_time: wait_for_start(start_time)?,
         duration_us,
         finalized_slot: 0.into(),
+        last_outcome_us: 0.into(),
     });
     let time_range = load_context.start_time..load_context.start_time + Duration::from_micros(duration_us);
-    let timing = (load_context.start_time, settings.warmup_seconds);
+    let timing = get_timing(&load_context);
+    let outcome_log = (check_mode != CheckMode::Skip).then(OutcomeLog::create).transpose()?;
+    let mut recorder = Recorder { history_file, outcome_log, subscribers };
     let finish_heavy_client = heavy_client.map(|client| client.start_load(time_range));
     let result = run_step(&format!("Sending for {:.0} s", duration_us as f64 / 1e6), || {
-        run_timed_phase(&runtime, load_context, records, checker.as_mut(), &target, &mut running)
+        run_timed_phase(
+            &runtime,
+            load_context,
+            schedules,
+            &mut recorder,
+            checker.as_mut(),
+            &target,
+            &mut running,
+        )
     });
     let mut violations = Violations::default();
     if let Some(cluster) = &mut running.cluster {
         finish_cluster(cluster, &target, &mut violations)?;
     }
-    let TimedPhase { record, faults, environment } = result?;
+    let TimedPhase { measurements, read_violations, faults } = result?;
     let heavy_client = finish_heavy_client.map(|finish_client| finish_client()).transpose()?;
-    record.reads.iter().for_each(|reads| violations.merge_violations(&reads.violations));
-    let site_names = running.site_network.as_ref().map_or(&[][..], |network| network.sites.list_names());
-    let mut measurements =
-        Measurements::from_record(&record, duration_us, timeout_us, settings.warmup_seconds, site_names);
-    measurements.merge_measurements(&environment);
+    violations.merge_violations(&read_violations);
     let mut report = Report::new(description, measurements, shard);
     (report.faults, report.heavy_client) = (faults, heavy_client);
-    let timeout = Duration::from_micros(timeout_us);
     report.notifications =
-        subscribers.map(|subscribers| subscribers.finish(&record.senders, timing, timeout, &mut violations));
-    let iter_history = || record.senders.iter().flat_map(SenderRecord::iter_history);
-    if let Some(path) = &history_path {
-        let header = HistoryHeader { history_version: HISTORY_VERSION, chain_id: genesis.chain_id, layout };
-        run_step("Writing the history", || write_json_lines(path, &header, iter_history()))?;
-    }
-    if check_mode != CheckMode::Skip {
+        recorder.subscribers.map(|subscribers| subscribers.finish(timing, &mut violations));
+    if let Some(outcome_log) = recorder.outcome_log {
         let run_check = || {
             let mut checker = checker.map_or_else(create_checker, Ok)?;
             run_step("Checking the history", || runtime.block_on(checker.check_chain()))?;
-            iter_history().for_each(|record| checker.check_record(&record));
+            outcome_log.visit_outcomes(|id, outcome| checker.check_outcome(id, outcome))?;
             anyhow::Ok(checker.finish_check())
         };
         match run_check() {
@@ -312,7 +334,7 @@ async fn fetch_genesis(addresses: &[String], layout: &StateLayout) -> anyhow::Re
     let advice = || {
         format!(
             "the chain does not have the benchmark state of {} wallets and {} accounts; give `mesa genesis` and \
-             `mesa bench` the same --wallets and --accounts, or the same --trace",
+             `mesa bench` the same --wallets, --accounts and --markets, or the same --trace",
             layout.wallet_count, layout.account_count
         )
     };
@@ -325,40 +347,6 @@ async fn fetch_genesis(addresses: &[String], layout: &StateLayout) -> anyhow::Re
         advice()
     );
     Ok((genesis, endpoints.find_highest_status(|status| status.confirmed_slot.0).confirmed_slot))
-}
-
-/// Returns each sender thread's schedule in a record whose memory is already touched, and the length of the whole workload.
-fn sign_workload(
-    runtime: &Runtime,
-    addresses: &[String],
-    plan: &SenderPlan,
-    context: &SigningContext,
-    operations: impl Iterator<Item = Operation>,
-    shard: Option<Shard>,
-) -> anyhow::Result<(Vec<SenderRecord>, u64)> {
-    let mut groups = vec![Vec::new(); plan.addresses.len()];
-    let mut is_sender = vec![false; context.layout.wallet_count as usize];
-    let mut duration_us = 0;
-    for operation in operations {
-        duration_us = operation.time_us + 1;
-        if shard.unwrap_or(Shard::WHOLE).contains(operation.wallet) {
-            is_sender[operation.wallet.to_index()] = true;
-            groups[plan.thread_indexes[compute_home_index(operation.wallet, plan.thread_indexes.len())]]
-                .push(operation);
-        }
-    }
-    let wallets: Vec<_> =
-        (0..).map(WalletId).zip(is_sender).filter_map(|(id, is_sender)| is_sender.then_some(id)).collect();
-    let mut nonces = run_step(&format!("Fetching the nonces of {} wallets", wallets.len()), || {
-        runtime.block_on(async {
-            wait_for_mempools(addresses).await?.fetch_nonces(&wallets, context.layout.wallet_count).await
-        })
-    })?;
-    let description = format!("Signing {} transactions", groups.iter().map(Vec::len).sum::<usize>());
-    let sign_group = |operations: Vec<Operation>| {
-        Ok(SenderRecord::new(Arc::new(Schedule::sign_operations(context, &operations, &mut nonces)?)))
-    };
-    Ok((run_step(&description, || groups.into_iter().map(sign_group).collect())?, duration_us))
 }
 
 /// Waits while the transactions of an earlier run drain, because they would take this run's nonces.
@@ -386,7 +374,7 @@ fn wait_for_start(start_time: Option<SystemTime>) -> anyhow::Result<Instant> {
     let delay = start_time.map_or(Ok(CONNECT_LEAD_TIME), |time| time.duration_since(SystemTime::now()));
     let delay = delay.map_err(|error| {
         anyhow::anyhow!(
-            "signing ended {:.1} s after --start-at; choose a later time",
+            "the preparation ended {:.1} s after --start-at; choose a later time",
             error.duration().as_secs_f64()
         )
     })?;
@@ -396,10 +384,17 @@ fn wait_for_start(start_time: Option<SystemTime>) -> anyhow::Result<Instant> {
 }
 
 struct TimedPhase {
-    record: LoadRecord,
+    measurements: Measurements,
+    read_violations: Violations,
     faults: Vec<FaultReport>,
-    /// The validators' counters and the errors of the emulated delays, after the warm-up.
-    environment: Measurements,
+}
+
+fn get_timing(context: &LoadContext) -> Timing {
+    Timing {
+        start_time: context.start_time,
+        warmup: Duration::from_secs(context.meter.warmup_seconds),
+        timeout: Duration::from_micros(context.meter.timeout_us),
+    }
 }
 
 /// Measures from the end of the warm-up until `stop_signal` closes.
@@ -445,7 +440,8 @@ fn measure_environment(
 fn run_timed_phase(
     runtime: &Runtime,
     context: Arc<LoadContext>,
-    records: Vec<SenderRecord>,
+    schedules: Vec<Schedule>,
+    recorder: &mut Recorder,
     live_checker: Option<&mut Checker>,
     target: &Target,
     RunningTarget { cluster, site_network, monitoring_addresses }: &mut RunningTarget,
@@ -478,18 +474,28 @@ fn run_timed_phase(
         });
         let observer =
             scope.spawn(|| measure_environment(&context, monitoring_addresses, site_network, stop_signal));
-        let record = run_load(runtime.handle(), context.clone(), records);
+        let (history_sender, batches) = open_history_channel();
+        let header = HistoryHeader {
+            history_version: HISTORY_VERSION,
+            chain_id: context.chain_id,
+            layout: context.layout,
+        };
+        let timing = get_timing(&context);
+        let recording = scope.spawn(move || recorder.record_batches(header, batches, timing));
+        let result = run_load(runtime.handle(), context.clone(), schedules, history_sender);
         drop(stop_sender);
         let environment = observer.join().expect("the observing thread does not panic");
         is_finished.store(true, Ordering::Relaxed);
-        let record = record?;
+        recording.join().expect("the recording thread does not panic")?;
+        let (mut measurements, read_violations) = result?;
+        measurements.merge_measurements(&environment);
         #[cfg(feature = "fault-injection")]
         if let Some(injector) = injector {
             let mut reports = injector.join().expect("the fault thread does not panic")?;
-            crate::faults::add_resume_times(&mut reports, &record, context.duration_us);
-            return Ok(TimedPhase { record, faults: reports, environment });
+            crate::faults::add_resume_times(&mut reports, &measurements);
+            return Ok(TimedPhase { measurements, read_violations, faults: reports });
         }
-        Ok(TimedPhase { record, faults: Vec::new(), environment })
+        Ok(TimedPhase { measurements, read_violations, faults: Vec::new() })
     })
 }
 

@@ -1,24 +1,21 @@
-//! Signed transactions with their send times. All signing happens here, before the timed phase.
+//! Turns an operation into a signed transaction with a send time.
 
 use bytes::Bytes;
 use mesa_client::api::GenesisInfo;
 use mesa_crypto::SigningKey;
 use mesa_testnet::{StateLayout, derive_wallet_key};
 use mesa_types::block::LATEST_RULES_VERSION;
-use mesa_types::transaction::Authorization;
 use mesa_types::{ChainId, Envelope, Instruction, Slot, TransactionBody, TransactionId, WalletId};
-use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use crate::operation::{Class, Cosigners, Operation};
 
-/// The unit of parallel signing. Within a chunk, each wallet's key is derived once.
-const CHUNK_LENGTH: usize = 1 << 14;
+const MAX_CACHED_KEYS: usize = 14_000;
 
-/// One scheduled transaction.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Entry {
-    pub time_us: u64,
+#[derive(Clone, Debug)]
+pub(crate) struct SignedTransaction {
+    pub id: TransactionId,
+    pub bytes: Bytes,
     pub nonce: u64,
     pub wallet: WalletId,
     pub class: Class,
@@ -26,14 +23,26 @@ pub(crate) struct Entry {
     pub retry: bool,
     /// The number of payments in a `transfer_batch`, and otherwise 0.
     pub batch_payment_count: u8,
-    offset: u32,
-    length: u16,
-    signer_count: u8,
 }
 
-struct Chunk {
-    entries: Vec<Entry>,
-    bytes: Bytes,
+/// One entry of the schedule.
+#[derive(Clone, Debug)]
+pub(crate) struct Arrival {
+    pub time_us: u64,
+    pub transaction: SignedTransaction,
+}
+
+/// Recently used wallet keys. Deriving one takes as long as a signature.
+#[derive(Default)]
+pub(crate) struct KeyCache(FxHashMap<WalletId, SigningKey>);
+
+impl KeyCache {
+    fn get_key(&mut self, wallet: WalletId) -> &SigningKey {
+        if self.0.len() >= MAX_CACHED_KEYS {
+            self.0.clear();
+        }
+        self.0.entry(wallet).or_insert_with(|| derive_wallet_key(wallet))
+    }
 }
 
 /// What a transaction needs besides its operation and nonce.
@@ -70,90 +79,39 @@ impl SigningContext {
         body.envelope.fee = body.compute_required_fee(LATEST_RULES_VERSION, self.min_fee);
         body
     }
-}
 
-/// Signed transactions in order of send time.
-pub(crate) struct Schedule {
-    chain_id: ChainId,
-    chunks: Vec<Chunk>,
-}
-
-impl Schedule {
-    /// Signs `operations` on all cores. `next_nonces` is indexed by wallet and is advanced.
-    pub fn sign_operations(
-        context: &SigningContext,
-        operations: &[Operation],
-        next_nonces: &mut [u64],
-    ) -> anyhow::Result<Self> {
-        let assign_nonce = |operation: &Operation| {
-            let next_nonce = &mut next_nonces[operation.wallet.to_index()];
-            std::mem::replace(next_nonce, *next_nonce + 1)
-        };
-        let nonces: Vec<u64> = operations.iter().map(assign_nonce).collect();
-        let chunks = operations
-            .par_chunks(CHUNK_LENGTH)
-            .zip(nonces.par_chunks(CHUNK_LENGTH))
-            .map(|(operations, nonces)| sign_chunk(context, operations, nonces))
-            .collect::<anyhow::Result<_>>()?;
-        Ok(Self { chain_id: context.chain_id, chunks })
-    }
-
-    pub fn len(&self) -> usize {
-        self.chunks.last().map_or(0, |last| (self.chunks.len() - 1) * CHUNK_LENGTH + last.entries.len())
-    }
-
-    pub fn get_entry(&self, index: usize) -> &Entry {
-        &self.chunks[index / CHUNK_LENGTH].entries[index % CHUNK_LENGTH]
-    }
-
-    pub fn get_bytes(&self, index: usize) -> &[u8] {
-        let entry = self.get_entry(index);
-        &self.chunks[index / CHUNK_LENGTH].bytes[entry.offset as usize..][..entry.length.into()]
-    }
-
-    /// Like [`Self::get_bytes`], with a reference count instead of a lifetime.
-    pub fn share_bytes(&self, index: usize) -> Bytes {
-        self.chunks[index / CHUNK_LENGTH].bytes.slice_ref(self.get_bytes(index))
-    }
-
-    pub fn compute_transaction_id(&self, index: usize) -> TransactionId {
-        let bytes = self.get_bytes(index);
-        let authorization_length =
-            usize::from(self.get_entry(index).signer_count) * size_of::<Authorization>();
-        TransactionId(self.chain_id.hash_keyed(&bytes[..bytes.len() - authorization_length]))
-    }
-}
-
-fn sign_chunk(context: &SigningContext, operations: &[Operation], nonces: &[u64]) -> anyhow::Result<Chunk> {
-    let mut keys: FxHashMap<WalletId, SigningKey> = FxHashMap::default();
-    let (mut entries, mut chunk_bytes) = (Vec::with_capacity(operations.len()), Vec::new());
-    for (operation, &nonce) in operations.iter().zip(nonces) {
+    /// Signs `operation` with `nonce`.
+    pub fn sign_operation(
+        &self,
+        operation: &Operation,
+        nonce: u64,
+        keys: &mut KeyCache,
+    ) -> anyhow::Result<Arrival> {
         let Operation { time_us, wallet, unaffected, retry, .. } = *operation;
-        let slot = Slot(context.first_slot.0 + time_us / 1_000 / context.slot_duration_ms);
-        let (instruction, cosigners) = operation.build_instruction(&context.layout, slot)?;
-        let fee_account = context.layout.get_fee_account(wallet);
+        let slot = Slot(self.first_slot.0 + time_us / 1_000 / self.slot_duration_ms);
+        let (instruction, cosigners) = operation.build_instruction(&self.layout, slot)?;
+        let fee_account = self.layout.get_fee_account(wallet);
         let envelope = Envelope { wallet, nonce, expiry_slot: Slot(u64::MAX), fee: 0, fee_account };
-        let signer_count = 1 + cosigners.len() as u8;
         let batch_payment_count = instruction.get_payments().len() as u8;
-        let body = context.build_body(envelope, cosigners, instruction);
-        let (_, bytes) = body.encode_signed(&context.chain_id, |signer, id| {
-            keys.entry(signer).or_insert_with(|| derive_wallet_key(signer)).authorize_transaction(id)
-        });
-        let (offset, length, class) = (chunk_bytes.len() as u32, bytes.len() as u16, operation.get_class());
-        entries.push(Entry {
-            time_us,
-            nonce,
-            wallet,
-            class,
-            unaffected,
-            retry,
-            batch_payment_count,
-            offset,
-            length,
-            signer_count,
-        });
-        chunk_bytes.extend_from_slice(&bytes);
+        let (id, bytes) = (self.build_body(envelope, cosigners, instruction))
+            .encode_signed(&self.chain_id, |signer, id| keys.get_key(signer).authorize_transaction(id));
+        let (bytes, class) = (bytes.into_boxed_slice().into(), operation.get_class());
+        let transaction =
+            SignedTransaction { id, bytes, nonce, wallet, class, unaffected, retry, batch_payment_count };
+        Ok(Arrival { time_us, transaction })
     }
-    chunk_bytes.shrink_to_fit();
-    Ok(Chunk { entries, bytes: chunk_bytes.into() })
+}
+
+/// Signs `operations` for a chain on which no wallet has sent anything.
+#[cfg(test)]
+pub(crate) fn sign_for_test(
+    context: &SigningContext,
+    operations: impl Iterator<Item = Operation>,
+) -> Vec<Arrival> {
+    let mut nonces = crate::nonces::NonceTable::new(crate::Shard::WHOLE, context.layout.wallet_count);
+    let mut keys = KeyCache::default();
+    let sign_operation = |operation: Operation| {
+        context.sign_operation(&operation, nonces.take_nonce(operation.wallet).unwrap(), &mut keys).unwrap()
+    };
+    operations.map(sign_operation).collect()
 }

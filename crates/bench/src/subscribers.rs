@@ -1,5 +1,6 @@
 //! Account subscriptions beside the workload, and the time from each confirmation to its notification.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -16,11 +17,12 @@ use tokio_tungstenite::{MaybeTlsStream, WebSocketStream};
 
 use crate::checker::{ViolationKind, Violations};
 use crate::histogram::{LatencyHistogram, Percentiles};
-use crate::load::SenderRecord;
+use crate::history::HistoryRecord;
 
 const CONCURRENT_CONNECT_COUNT: usize = 64;
 /// A subscription has a heartbeat every second.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+const MATCH_INTERVAL: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 type Socket = WebSocketStream<MaybeTlsStream<tokio::net::TcpStream>>;
@@ -161,11 +163,74 @@ impl Subscriber {
     }
 }
 
+/// The times that matching needs from the run.
+#[derive(Clone, Copy)]
+pub(crate) struct Timing {
+    pub start_time: Instant,
+    pub warmup: Duration,
+    pub timeout: Duration,
+}
+
+/// The confirmations and the notifications of one block.
+struct BlockLog {
+    /// When the first of them was added.
+    creation_time: Instant,
+    /// By entry index: the time of the confirmation unless it is in the warm-up, and the subscription that must report it.
+    confirmations: FxHashMap<u32, (Option<u64>, Option<u32>)>,
+    /// Each record's entry index, its subscription and its arrival.
+    arrivals: Vec<(u32, u32, Instant)>,
+}
+
+#[derive(Default)]
+struct Matcher {
+    blocks: BTreeMap<Slot, BlockLog>,
+    last_confirmed_slot: Option<Slot>,
+    last_matched_slot: Option<Slot>,
+    latency: LatencyHistogram,
+    notified_count: u64,
+    violations: Violations,
+}
+
+impl Matcher {
+    fn get_block(&mut self, slot: Slot) -> &mut BlockLog {
+        self.blocks.entry(slot).or_insert_with(|| BlockLog {
+            creation_time: Instant::now(),
+            confirmations: FxHashMap::default(),
+            arrivals: Vec::new(),
+        })
+    }
+
+    /// A watched sender's transaction counts as the timeout if it is still due, and is a violation if it was skipped.
+    /// `cursors` has the last slot of each subscription.
+    fn match_block(&mut self, slot: Slot, mut block: BlockLog, cursors: &[Slot], timing: Timing) {
+        for (entry_index, subscription, arrival_time) in block.arrivals {
+            let Some((time_us, due_subscription)) = block.confirmations.get_mut(&entry_index) else {
+                continue;
+            };
+            due_subscription.take_if(|due| *due == subscription);
+            let arrival_us = arrival_time.duration_since(timing.start_time).as_micros() as u64;
+            time_us.inspect(|time_us| self.latency.record_duration(arrival_us.saturating_sub(*time_us)));
+            self.notified_count += 1;
+        }
+        for (entry_index, (_, subscription)) in block.confirmations {
+            let Some(subscription) = subscription else { continue };
+            self.latency.record_duration(timing.timeout.as_micros() as u64);
+            if cursors[subscription as usize] >= slot {
+                let describe =
+                    || format!("subscription {subscription} skipped entry {entry_index} of slot {slot}");
+                self.violations.add_violation(ViolationKind::MissingNotification, describe);
+            }
+        }
+    }
+}
+
 /// Running subscriptions. They have their own runtime, so that they delay no other measurement.
 pub(crate) struct Subscribers {
     settings: SubscriptionSettings,
     subscribers: Vec<Arc<Subscriber>>,
-    runtime: Runtime,
+    matcher: Matcher,
+    next_match_time: Instant,
+    _runtime: Runtime,
 }
 
 impl Subscribers {
@@ -198,72 +263,77 @@ impl Subscribers {
         };
         let connections = futures_util::stream::iter((0..count).step_by(group_size as usize).enumerate());
         let connections = connections.map(start_subscriber).buffered(CONCURRENT_CONNECT_COUNT);
-        Ok(Self { settings, subscribers: runtime.block_on(connections.try_collect())?, runtime })
+        let subscribers = runtime.block_on(connections.try_collect())?;
+        Ok(Self {
+            settings,
+            subscribers,
+            matcher: Matcher::default(),
+            next_match_time: Instant::now(),
+            _runtime: runtime,
+        })
     }
 
-    /// Waits up to `timeout` for the remaining notifications, and compares all with the confirmations in `senders`. A
-    /// watched sender's transaction counts as `timeout` if it is still due, and is a violation if it was skipped.
-    pub fn finish(
-        self,
-        senders: &[SenderRecord],
-        (start_time, warmup_seconds): (Instant, u64),
-        timeout: Duration,
-        violations: &mut Violations,
-    ) -> NotificationReport {
-        let SubscriptionSettings {
-            subscription_count: count,
-            accounts_per_subscription,
-            subscriptions_per_connection,
-        } = self.settings;
-        // Each has the time of its confirmation unless it is in the warm-up, and the subscription that must report it.
-        let mut confirmations = FxHashMap::default();
-        for (sender, index) in
-            senders.iter().flat_map(|sender| (0..sender.schedule.len()).map(move |index| (sender, index)))
-        {
-            let Some((outcome, time_us)) = sender.observations[index].get_confirmation() else { continue };
-            let entry = sender.schedule.get_entry(index);
-            let is_due = outcome.code == 0 && entry.wallet.0 < count * accounts_per_subscription;
-            let time_us = (entry.time_us >= warmup_seconds * 1_000_000).then_some(time_us);
-            confirmations.insert(
-                (outcome.slot, outcome.entry_index),
-                (time_us, is_due.then(|| entry.wallet.0 % count)),
-            );
+    /// Adds the senders' `records`, and matches the blocks that are two timeouts old. A sender reports a confirmation
+    /// within one.
+    pub fn add_records(&mut self, records: &[HistoryRecord], timing: Timing) {
+        let SubscriptionSettings { subscription_count: count, accounts_per_subscription, .. } = self.settings;
+        for record in records {
+            let (Some(outcome), Some(time_us)) = (record.outcome, record.confirmed_us) else { continue };
+            let is_timely = u128::from(time_us - record.scheduled_us) <= timing.timeout.as_micros();
+            let is_due = outcome.code == 0 && record.wallet.0 < count * accounts_per_subscription;
+            let time_us = (u128::from(record.scheduled_us) >= timing.warmup.as_micros()).then_some(time_us);
+            // The outcome of a late or repeated submission may name a block that is already matched.
+            if is_timely && Some(outcome.slot) > self.matcher.last_matched_slot {
+                self.matcher.last_confirmed_slot = self.matcher.last_confirmed_slot.max(Some(outcome.slot));
+                let confirmations = &mut self.matcher.get_block(outcome.slot).confirmations;
+                confirmations.insert(outcome.entry_index, (time_us, is_due.then(|| record.wallet.0 % count)));
+            }
         }
-        let (last_slot, deadline) = (confirmations.keys().map(|key| key.0).max(), Instant::now() + timeout);
+        if Instant::now() >= self.next_match_time {
+            self.next_match_time = Instant::now() + MATCH_INTERVAL;
+            self.match_blocks(2 * timing.timeout + MATCH_INTERVAL, timing);
+        }
+    }
+
+    /// Takes the connections' notifications, and matches the blocks of at least `min_age`.
+    fn match_blocks(&mut self, min_age: Duration, timing: Timing) {
+        let mut cursors = Vec::new();
+        for subscriber in &self.subscribers {
+            let mut log = subscriber.log.lock();
+            cursors.extend(log.cursors.iter().map(|cursor| cursor.slot));
+            let arrivals = std::mem::take(&mut log.arrivals);
+            drop(log);
+            for ((slot, entry_index), subscription, arrival_time) in arrivals {
+                self.matcher.get_block(slot).arrivals.push((entry_index, subscription, arrival_time));
+            }
+        }
+        while let Some(first) = self.matcher.blocks.first_entry()
+            && first.get().creation_time.elapsed() >= min_age
+        {
+            let (slot, block) = first.remove_entry();
+            self.matcher.last_matched_slot = self.matcher.last_matched_slot.max(Some(slot));
+            self.matcher.match_block(slot, block, &cursors, timing);
+        }
+    }
+
+    /// Waits up to the timeout for the remaining notifications, and matches them.
+    pub fn finish(mut self, timing: Timing, violations: &mut Violations) -> NotificationReport {
+        let (last_slot, deadline) = (self.matcher.last_confirmed_slot, Instant::now() + timing.timeout);
         for subscriber in &self.subscribers {
             while subscriber.log.lock().cursors.iter().any(|cursor| Some(cursor.slot) < last_slot)
                 && Instant::now() < deadline
             {
                 std::thread::sleep(POLL_INTERVAL);
             }
-        }
-        drop(self.runtime);
-        let (mut latency, mut notified) = (LatencyHistogram::<3>::default(), 0);
-        for log in self.subscribers.iter().map(|subscriber| subscriber.log.lock()) {
-            if log.gap_count > 0 {
+            if let gap_count @ 1.. = subscriber.log.lock().gap_count {
                 let describe =
-                    || format!("{} notifications of a connection have a wrong previousHeight", log.gap_count);
-                violations.add_violation(ViolationKind::MissingNotification, describe);
-            }
-            for (position, subscription, arrival_time) in &log.arrivals {
-                let Some((time_us, due_subscription)) = confirmations.get_mut(position) else { continue };
-                due_subscription.take_if(|due| due == subscription);
-                let arrival_us = arrival_time.duration_since(start_time).as_micros() as u64;
-                time_us.inspect(|time_us| latency.record_duration(arrival_us.saturating_sub(*time_us)));
-                notified += 1;
-            }
-        }
-        for ((slot, entry_index), subscription) in
-            confirmations.iter().filter_map(|(key, value)| Some((key, value.1?)))
-        {
-            let log = self.subscribers[(subscription / subscriptions_per_connection) as usize].log.lock();
-            latency.record_duration(timeout.as_micros() as u64);
-            if log.cursors[(subscription % subscriptions_per_connection) as usize].slot >= *slot {
-                let describe =
-                    || format!("subscription {subscription} skipped entry {entry_index} of slot {slot}");
+                    || format!("{gap_count} notifications of a connection have a wrong previousHeight");
                 violations.add_violation(ViolationKind::MissingNotification, describe);
             }
         }
-        NotificationReport { notified, notification_ms: latency.compute_percentiles() }
+        self.match_blocks(Duration::ZERO, timing);
+        violations.merge_violations(&self.matcher.violations);
+        let Matcher { notified_count, latency, .. } = self.matcher;
+        NotificationReport { notified: notified_count, notification_ms: latency.compute_percentiles() }
     }
 }

@@ -6,7 +6,6 @@ mod replay;
 mod violations;
 
 use std::fs::File;
-use std::io::BufReader;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -20,7 +19,7 @@ use mesa_client::api::methods::{GetBalances, GetBlock, GetGenesis};
 use mesa_client::api::{Commitment, GenesisInfo, RawBlock, ReadOptions};
 use mesa_storage::{Snapshot, SnapshotHeader};
 use mesa_testnet::{ChainParameters, InitialState, JsonLinesReader, StateLayout};
-use mesa_types::{AccountId, ChainId, Slot};
+use mesa_types::{AccountId, ChainId, Slot, TransactionId};
 use serde::{Deserialize, Serialize};
 
 use self::download::{fetch_blocks, split_heights, start_download};
@@ -29,8 +28,10 @@ use self::replay::{PreparedBlock, Replay};
 pub(crate) use self::violations::Violations;
 pub use self::violations::{Violation, ViolationKind};
 use crate::endpoints::{BULK_CALL_COUNT, Endpoint, Endpoints};
-use crate::history::{HistoryHeader, HistoryRecord, open_history};
+use crate::history::{HistoryHeader, HistoryRecord, Outcome, open_history};
 
+/// The balances that are in memory at one time.
+const MAX_COMPARED_BALANCES: usize = 1 << 22;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
 /// How much the history check compared.
@@ -74,18 +75,25 @@ impl std::fmt::Display for CheckReport {
 pub(crate) struct Checker {
     addresses: Vec<String>,
     replay: Replay,
-    /// Receives the outcomes of each replayed block.
-    outcomes_file: Option<File>,
 }
 
 impl Checker {
-    /// Loads the genesis state from `snapshot_path`, or else rebuilds it from `layout`.
+    /// Loads the genesis state from `snapshot_path`, or else rebuilds it from `layout`. The replayed outcomes go to
+    /// the new file `outcomes_path`, or else to a temporary one.
     pub fn new(
         addresses: &[String],
         genesis: &GenesisInfo,
         layout: Option<StateLayout>,
         snapshot_path: Option<&Path>,
+        outcomes_path: Option<&Path>,
     ) -> anyhow::Result<Self> {
+        let file = match outcomes_path {
+            Some(path) => {
+                File::create_new(path).with_context(|| format!("cannot create {}", path.display()))?
+            }
+            None => tempfile::tempfile()?,
+        };
+        let outcomes = Outcomes::create(file, genesis.chain_id)?;
         let mut auditor = match snapshot_path {
             Some(path) => Auditor::load_snapshot_file(path)
                 .with_context(|| format!("cannot load {}", path.display()))?,
@@ -103,7 +111,7 @@ impl Checker {
             "the genesis snapshot has result_hash {actual}, expected the chain's {expected}"
         );
         auditor.set_genesis(&GenesisValidators::parse_json(&serde_json::to_vec(&genesis.genesis)?)?);
-        Ok(Self { addresses: addresses.to_vec(), replay: Replay::new(auditor), outcomes_file: None })
+        Ok(Self { addresses: addresses.to_vec(), replay: Replay::new(auditor, outcomes) })
     }
 
     /// Replays the blocks that any validator has finalized.
@@ -126,7 +134,7 @@ impl Checker {
         while let Some(blocks) = ranges.try_next().await?.transpose()?
             && !self.replay.is_broken
         {
-            self.apply_blocks(blocks, Commitment::Finalized)?;
+            self.apply_blocks(blocks, Commitment::Finalized);
             if progress_time.elapsed() >= PROGRESS_INTERVAL {
                 progress_time = Instant::now();
                 let CheckReport { blocks, entries, .. } = self.replay.report;
@@ -152,9 +160,9 @@ impl Checker {
         self.replay_blocks(&endpoints, status.confirmed_height, options).await
     }
 
-    /// Checks one client's record. [`Self::check_chain`] must have run after the record was made.
-    pub fn check_record(&mut self, record: &HistoryRecord) {
-        self.replay.check_record(record);
+    /// Checks an outcome that a client received before [`Self::check_chain`] ran.
+    pub fn check_outcome(&mut self, id: TransactionId, outcome: Outcome) {
+        self.replay.check_outcome(id, outcome);
     }
 
     pub fn finish_check(self) -> (CheckReport, Violations) {
@@ -177,22 +185,18 @@ impl Checker {
         while let Some(blocks) = ranges.try_next().await?.transpose()?
             && !self.replay.is_broken
         {
-            self.apply_blocks(blocks, options.commitment)?;
+            self.apply_blocks(blocks, options.commitment);
         }
         Ok(())
     }
 
-    fn apply_blocks(&mut self, blocks: Vec<PreparedBlock>, commitment: Commitment) -> anyhow::Result<()> {
+    fn apply_blocks(&mut self, blocks: Vec<PreparedBlock>, commitment: Commitment) {
         for block in blocks {
             self.replay.apply_block(block, commitment);
             if self.replay.is_broken {
                 break;
             }
-            if let Some(file) = &mut self.outcomes_file {
-                self.replay.outcomes.write_last_block(file).context("cannot write the outcomes file")?;
-            }
         }
-        Ok(())
     }
 
     async fn check_agreement(&mut self, endpoints: &Endpoints) {
@@ -215,8 +219,22 @@ impl Checker {
     }
 
     async fn check_balances(&mut self, endpoints: &Arc<Endpoints>) -> anyhow::Result<()> {
+        let mut first_account = 0;
+        while let accounts = self.replay.list_touched_accounts(first_account, MAX_COMPARED_BALANCES)
+            && let Some(last_account) = accounts.last()
+        {
+            first_account = last_account.0 + 1;
+            self.compare_balances(endpoints, &accounts).await?;
+        }
+        Ok(())
+    }
+
+    async fn compare_balances(
+        &mut self,
+        endpoints: &Arc<Endpoints>,
+        accounts: &[AccountId],
+    ) -> anyhow::Result<()> {
         let options = ReadOptions::FINALIZED.with_min_slot(self.replay.get_slot());
-        let accounts = self.replay.list_touched_accounts();
         let spawn_fetch = |(call_index, page): (usize, &[AccountId])| {
             let (endpoints, method) = (endpoints.clone(), GetBalances { accounts: page.to_vec() });
             tokio::spawn(async move {
@@ -275,10 +293,10 @@ impl<'a> Histories<'a> {
         Ok(())
     }
 
-    fn visit_records(self, mut visit: impl FnMut(&HistoryRecord)) -> anyhow::Result<()> {
+    fn visit_outcomes(self, mut visit: impl FnMut(TransactionId, Outcome)) -> anyhow::Result<()> {
         self.0.into_iter().try_for_each(|(_, _, reader)| {
-            reader.visit_records(|record| {
-                visit(&record);
+            reader.visit_records(|record: HistoryRecord| {
+                record.outcome.inspect(|outcome| visit(record.id, *outcome));
                 Ok(())
             })
         })
@@ -312,16 +330,12 @@ pub fn check_history_files(
     })?;
     histories.check_chain_ids(genesis.chain_id)?;
     let layout = histories.0.first().map(|(_, header, _)| header.layout);
-    let mut checker = Checker::new(addresses, &genesis, layout, snapshot_path)?;
-    if let Some(path) = outcomes_path {
-        let file = File::create_new(path).with_context(|| format!("cannot create {}", path.display()))?;
-        Outcomes::write_header(checker.outcomes_file.insert(file), genesis.chain_id)?;
-    }
+    let mut checker = Checker::new(addresses, &genesis, layout, snapshot_path, outcomes_path)?;
     if let Some(end_time) = end_time {
         runtime.block_on(checker.follow_chain(end_time))?;
     }
     match runtime.block_on(checker.check_chain()) {
-        Ok(()) => histories.visit_records(|record| checker.check_record(record))?,
+        Ok(()) => histories.visit_outcomes(|id, outcome| checker.check_outcome(id, outcome))?,
         // The findings of the replayed blocks are kept, because the validators may have pruned those.
         Err(error) => {
             checker.replay.violations.add_violation(ViolationKind::IncompleteCheck, || format!("{error:#}"))
@@ -337,11 +351,12 @@ pub fn compare_history_files(
     history_paths: &[PathBuf],
 ) -> anyhow::Result<(CheckReport, Vec<Violation>)> {
     let histories = Histories::open_files(history_paths)?;
-    let read_outcomes = || Outcomes::read_file(BufReader::new(File::open(outcomes_path)?));
+    let read_outcomes = || Outcomes::open(File::open(outcomes_path)?);
     let (chain_id, outcomes) =
         read_outcomes().with_context(|| format!("cannot read {}", outcomes_path.display()))?;
     histories.check_chain_ids(chain_id)?;
     let (mut report, mut violations) = (outcomes.count_contents(), Violations::default());
-    histories.visit_records(|record| outcomes.check_record(record, &mut report, &mut violations))?;
+    histories
+        .visit_outcomes(|id, outcome| outcomes.check_outcome(id, outcome, &mut report, &mut violations))?;
     Ok((report, violations.0))
 }

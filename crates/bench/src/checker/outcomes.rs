@@ -6,17 +6,23 @@
 //! entry = the first 14 bytes of the transaction id || code:u16
 //! ```
 
-use std::io::{BufRead, Read, Write};
+use std::fs::File;
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::fs::FileExt;
 
 use anyhow::ensure;
 use mesa_types::{ChainId, ReceiptList, Slot, TransactionId};
 
 use super::{CheckReport, ViolationKind, Violations};
-use crate::history::HistoryRecord;
+use crate::history::Outcome;
+use crate::recorder::read_array;
 
 const MAGIC: [u8; 8] = *b"MESAOUT1";
 /// 112 bits identify a transaction among honestly generated ones.
 const ID_PREFIX_LENGTH: usize = 14;
+const HEADER_BYTES: u64 = 40;
+const BLOCK_HEADER_BYTES: u64 = 12;
+const ENTRY_BYTES: u64 = size_of::<Entry>() as u64;
 
 type Entry = [u8; ID_PREFIX_LENGTH + 2];
 
@@ -26,79 +32,103 @@ fn encode_entry(id: TransactionId, code: u16) -> Entry {
     entry
 }
 
-fn read_array<const LENGTH: usize>(reader: &mut impl Read) -> std::io::Result<[u8; LENGTH]> {
-    let mut bytes = [0; LENGTH];
-    reader.read_exact(&mut bytes).map(|()| bytes)
+struct BlockEntries {
+    slot: Slot,
+    /// The position of the first entry in the file.
+    offset: u64,
+    count: u32,
 }
 
-/// Each block's slot and entries, from height 1 on.
-#[derive(Default)]
-pub(super) struct Outcomes(Vec<(Slot, Box<[Entry]>)>);
+/// An outcomes file, of which only the index of the blocks is in memory.
+pub(super) struct Outcomes {
+    file: File,
+    length: u64,
+    /// From height 1 on.
+    blocks: Vec<BlockEntries>,
+}
 
 impl Outcomes {
-    /// The last of `receipts` is the block's own, and belongs to no entry.
-    pub fn append_block(&mut self, slot: Slot, receipts: &ReceiptList) {
-        let entry_receipts = receipts.iter().take(receipts.len() - 1);
-        let entries = entry_receipts.map(|receipt| encode_entry(receipt.get_id(), receipt.get_code() as u16));
-        self.0.push((slot, entries.collect()));
+    /// Writes the header to the empty `file`, which must also be readable.
+    pub fn create(mut file: File, chain_id: ChainId) -> std::io::Result<Self> {
+        file.write_all(&[&MAGIC[..], &chain_id.0].concat())?;
+        Ok(Self { file, length: HEADER_BYTES, blocks: Vec::new() })
     }
 
-    /// Checks that the chain holds the transaction where and as the client was told.
-    pub fn check_record(
+    pub fn open(file: File) -> anyhow::Result<(ChainId, Self)> {
+        let (mut reader, file_length) = (BufReader::new(file.try_clone()?), file.metadata()?.len());
+        let magic: [u8; 8] = read_array(&mut reader)?;
+        let (actual, expected) = (magic.escape_ascii(), MAGIC.escape_ascii());
+        ensure!(magic == MAGIC, "the file starts with \"{actual}\", expected \"{expected}\"");
+        let chain_id = ChainId(read_array(&mut reader)?);
+        let mut outcomes = Self { file, length: HEADER_BYTES, blocks: Vec::new() };
+        while !reader.fill_buf()?.is_empty() {
+            let slot = Slot(u64::from_le_bytes(read_array(&mut reader)?));
+            let count = u32::from_le_bytes(read_array(&mut reader)?);
+            let (actual, expected) =
+                (file_length - outcomes.length - BLOCK_HEADER_BYTES, u64::from(count) * ENTRY_BYTES);
+            ensure!(actual >= expected, "slot {slot} has {actual} bytes of entries, expected {expected}");
+            reader.seek_relative(expected as i64)?;
+            outcomes.index_block(slot, count);
+        }
+        Ok((chain_id, outcomes))
+    }
+
+    fn index_block(&mut self, slot: Slot, count: u32) {
+        let offset = self.length + BLOCK_HEADER_BYTES;
+        self.blocks.push(BlockEntries { slot, offset, count });
+        self.length = offset + u64::from(count) * ENTRY_BYTES;
+    }
+
+    /// The last of `receipts` is the block's own, and belongs to no entry.
+    pub fn append_block(&mut self, slot: Slot, receipts: &ReceiptList) -> std::io::Result<()> {
+        let count = receipts.len() as u32 - 1;
+        let mut bytes = [&slot.0.to_le_bytes()[..], &count.to_le_bytes()].concat();
+        for receipt in receipts.iter().take(count as usize) {
+            bytes.extend(encode_entry(receipt.get_id(), receipt.get_code() as u16));
+        }
+        self.file.write_all_at(&bytes, self.length)?;
+        self.index_block(slot, count);
+        Ok(())
+    }
+
+    fn read_entry(&self, slot: Slot, index: u32) -> std::io::Result<Option<Entry>> {
+        let position = self.blocks.binary_search_by_key(&slot, |block| block.slot).ok();
+        let block = position.map(|position| &self.blocks[position]).filter(|block| index < block.count);
+        let Some(block) = block else { return Ok(None) };
+        let mut entry = Entry::default();
+        self.file
+            .read_exact_at(&mut entry, block.offset + u64::from(index) * ENTRY_BYTES)
+            .map(|()| Some(entry))
+    }
+
+    /// Checks that the chain holds the transaction `id` where and as the client was told.
+    pub fn check_outcome(
         &self,
-        record: &HistoryRecord,
+        id: TransactionId,
+        Outcome { slot, entry_index, code }: Outcome,
         report: &mut CheckReport,
         violations: &mut Violations,
     ) {
-        let Some(outcome) = record.outcome else { return };
-        let (id, slot, index) = (record.id, outcome.slot, outcome.entry_index);
         report.outcomes += 1;
-        let position = self.0.binary_search_by_key(&slot, |(slot, _)| *slot).ok();
-        match position.and_then(|position| self.0[position].1.get(index as usize)) {
-            Some([prefix @ .., low, high]) if id.0.starts_with(prefix) => {
-                let (actual, expected) = (outcome.code, u16::from_le_bytes([*low, *high]));
-                if actual != expected {
-                    let describe = || format!("transaction {id} was reported with code {actual}, expected {expected}");
+        match self.read_entry(slot, entry_index) {
+            Ok(Some([prefix @ .., low, high])) if id.0.starts_with(&prefix) => {
+                let expected = u16::from_le_bytes([low, high]);
+                if code != expected {
+                    let describe = || format!("transaction {id} was reported with code {code}, expected {expected}");
                     violations.add_violation(ViolationKind::WrongReceipt, describe);
                 }
             }
-            _ => violations.add_violation(ViolationKind::MissingTransaction, || {
-                format!("transaction {id} was confirmed as entry {index} of slot {slot}, where the chain does not have it")
+            Ok(_) => violations.add_violation(ViolationKind::MissingTransaction, || {
+                format!("transaction {id} was confirmed as entry {entry_index} of slot {slot}, where the chain does not have it")
             }),
+            Err(error) => violations
+                .add_violation(ViolationKind::IncompleteCheck, || format!("cannot read the outcomes file: {error}")),
         }
     }
 
     /// Returns a report with only the numbers of blocks and entries.
     pub fn count_contents(&self) -> CheckReport {
-        let entries = self.0.iter().map(|(_, entries)| entries.len() as u64).sum();
-        CheckReport { blocks: self.0.len() as u64, entries, ..CheckReport::default() }
-    }
-
-    pub fn write_header(writer: &mut impl Write, chain_id: ChainId) -> std::io::Result<()> {
-        writer.write_all(&[&MAGIC[..], &chain_id.0].concat())
-    }
-
-    pub fn write_last_block(&self, writer: &mut impl Write) -> std::io::Result<()> {
-        let Some((slot, entries)) = self.0.last() else { return Ok(()) };
-        let entry_count = entries.len() as u32;
-        writer.write_all(
-            &[&slot.0.to_le_bytes()[..], &entry_count.to_le_bytes(), entries.as_flattened()].concat(),
-        )
-    }
-
-    pub fn read_file(mut reader: impl BufRead) -> anyhow::Result<(ChainId, Self)> {
-        let magic: [u8; 8] = read_array(&mut reader)?;
-        let (actual, expected) = (magic.escape_ascii(), MAGIC.escape_ascii());
-        ensure!(magic == MAGIC, "the file starts with \"{actual}\", expected \"{expected}\"");
-        let (chain_id, mut outcomes) = (ChainId(read_array(&mut reader)?), Self::default());
-        while !reader.fill_buf()?.is_empty() {
-            let slot = Slot(u64::from_le_bytes(read_array(&mut reader)?));
-            let expected = u32::from_le_bytes(read_array(&mut reader)?) as usize * size_of::<Entry>();
-            let mut bytes = Vec::new();
-            let actual = reader.by_ref().take(expected as u64).read_to_end(&mut bytes)?;
-            ensure!(actual == expected, "slot {slot} has {actual} bytes of entries, expected {expected}");
-            outcomes.0.push((slot, bytes.as_chunks().0.into()));
-        }
-        Ok((chain_id, outcomes))
+        let entries = self.blocks.iter().map(|block| u64::from(block.count)).sum();
+        CheckReport { blocks: self.blocks.len() as u64, entries, ..CheckReport::default() }
     }
 }

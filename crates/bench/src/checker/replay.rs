@@ -1,14 +1,14 @@
-//! Replays served blocks with the auditor and compares every served value with its own. It performs no I/O,
-//! and takes no expected value from a validator.
+//! Replays served blocks with the auditor and compares every served value with its own. It takes
+//! no expected value from a validator.
 
 use mesa_auditor::{Auditor, BlockChecker, CheckedBlock, Table};
 use mesa_client::api::{Commitment, RawBlock};
 use mesa_types::block::Entries;
-use mesa_types::{AccountId, Envelope, Event, Hash, ReceiptList, Slot};
+use mesa_types::{AccountId, Envelope, Event, Hash, ReceiptList, Slot, TransactionId};
 
 use super::outcomes::Outcomes;
 use super::{CheckReport, ViolationKind, Violations};
-use crate::history::HistoryRecord;
+use crate::history::Outcome;
 
 /// A served block after the stateless checks, which may run on any thread.
 pub(super) struct PreparedBlock {
@@ -29,30 +29,30 @@ pub(super) struct Replay {
     auditor: Auditor,
     /// Indexed by height.
     result_hashes: Vec<Hash>,
-    pub outcomes: Outcomes,
+    outcomes: Outcomes,
     /// Each wallet's next nonce according to the served receipts, which is independent of the auditor's rules.
     served_nonces: Vec<u64>,
     served_trade_nonces: std::collections::HashMap<u32, u64>,
     /// The height of the last block that changed each account, or 0.
-    change_heights: Vec<u64>,
+    change_heights: Vec<u32>,
     /// Whether a block could not be replayed, which leaves nothing to compare later blocks with.
     pub is_broken: bool,
     pub report: CheckReport,
     pub violations: Violations,
 }
 
-fn get_or_append(table: &mut Vec<u64>, index: usize) -> &mut u64 {
+fn get_or_append(table: &mut Vec<u32>, index: usize) -> &mut u32 {
     table.resize(table.len().max(index + 1), 0);
     &mut table[index]
 }
 
 impl Replay {
     /// Starts from an auditor that holds the genesis state.
-    pub fn new(auditor: Auditor) -> Self {
+    pub fn new(auditor: Auditor, outcomes: Outcomes) -> Self {
         let result_hash = Hash(auditor.get_head().compute_result_hash());
         Self {
             result_hashes: vec![result_hash],
-            outcomes: Outcomes::default(),
+            outcomes,
             served_nonces: (0..).map_while(|wallet| auditor.get_nonce(wallet)).collect(),
             served_trade_nonces: (0..auditor.get_table_length(Table::Wallets))
                 .filter_map(|wallet| Some((wallet, auditor.find_trade_sequence(wallet)?.nonce)))
@@ -117,13 +117,18 @@ impl Replay {
         self.check_nonces(slot, &block.raw.payload.0, &served_receipts);
         for event in receipts.iter().flat_map(|receipt| receipt.iter_events()) {
             if let Event::Fee(change) | Event::Debit(change) | Event::Credit(change) = event {
-                *get_or_append(&mut self.change_heights, change.account.to_index()) = height;
+                *get_or_append(&mut self.change_heights, change.account.to_index()) =
+                    u32::try_from(height).expect("a replay has fewer than 2^32 blocks");
             }
         }
         self.report.blocks += 1;
         self.report.entries += receipts.len() as u64 - 1;
         self.result_hashes.push(expected);
-        self.outcomes.append_block(slot, &receipts);
+        if let Err(error) = self.outcomes.append_block(slot, &receipts) {
+            self.is_broken = true;
+            let describe = || format!("cannot write the outcomes file: {error}");
+            self.violations.add_violation(ViolationKind::IncompleteCheck, describe);
+        }
     }
 
     fn check_nonces(&mut self, slot: Slot, payload: &[u8], served_receipts: &ReceiptList) {
@@ -154,25 +159,22 @@ impl Replay {
         }
     }
 
-    pub fn check_record(&mut self, record: &HistoryRecord) {
+    pub fn check_outcome(&mut self, id: TransactionId, outcome: Outcome) {
         if !self.is_broken {
-            self.outcomes.check_record(record, &mut self.report, &mut self.violations);
+            self.outcomes.check_outcome(id, outcome, &mut self.report, &mut self.violations);
         }
     }
 
-    /// Lists the accounts whose balance any replayed block changed.
-    pub fn list_touched_accounts(&self) -> Vec<AccountId> {
-        (0..)
-            .zip(&self.change_heights)
-            .filter(|(_, height)| **height > 0)
-            .map(|(id, _)| AccountId(id))
-            .collect()
+    /// Lists up to `max_count` of the accounts from `first_account` on whose balance any replayed block changed.
+    pub fn list_touched_accounts(&self, first_account: u32, max_count: usize) -> Vec<AccountId> {
+        let heights = (first_account..).zip(&self.change_heights[first_account as usize..]);
+        heights.filter(|(_, height)| **height > 0).map(|(id, _)| AccountId(id)).take(max_count).collect()
     }
 
     /// Compares a balance that was read at `height`, which must be replayed. An account that changed after
     /// `height` is not compared, because only its latest balance is known.
     pub fn check_balance(&mut self, account: AccountId, height: u64, actual: Option<u64>) {
-        if self.is_broken || self.change_heights[account.to_index()] > height {
+        if self.is_broken || u64::from(self.change_heights[account.to_index()]) > height {
             return;
         }
         self.report.balances += 1;

@@ -1,160 +1,354 @@
-//! Decides when one sender thread submits each transaction, and records the forwarder's reports. It performs no I/O and
-//! reads no clock.
+//! Decides what one sender thread submits, and measures the forwarders' reports. It performs no I/O and reads no clock.
+//!
+//! Each arrival of the schedule submits exactly one transaction: its wallet's lowest nonce that is not in flight. So a
+//! refused transaction is a miss, and becomes a **spare** that the wallet's next arrival sends in place of its own.
 
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
+
+use anyhow::ensure;
+use bytes::Bytes;
 use mesa_client::api::ErrorCode;
 use mesa_client::{ForwarderEvent, StreamEnding};
-use mesa_types::Slot;
+use mesa_types::{Slot, WalletId};
+use rustc_hash::FxHashMap;
 
-use super::record::{SenderRecord, Status};
-use super::retry_queue::RetryQueue;
-use crate::history::Outcome;
+use super::meter::Meter;
+use super::record::{Confirmation, FinalityLog, Status, Submission};
+use super::resend_queue::ResendQueue;
+use crate::history::{HistoryRecord, Outcome};
+use crate::schedule::{Arrival, SignedTransaction};
+
+/// A submission is kept this long, so that the answers to its other copies are compared with the first.
+const MIN_RETENTION_US: u64 = 2_000_000;
+/// A younger transaction is not checked for a gap before it, because it may still be refused too.
+const GAP_FILL_DELAY_US: u64 = 100_000;
+/// Bounds the work of one tick on the window, beyond twice its arrivals.
+const MAX_TICK_STEPS: usize = 1_024;
+/// About 5 GB.
+const MAX_BACKLOG_LENGTH: usize = 16_000_000;
+
+/// A transaction to submit.
+pub(super) struct Request {
+    pub tag: u64,
+    pub wallet: WalletId,
+    pub bytes: Bytes,
+}
+
+impl Request {
+    fn new(tag: u64, transaction: &SignedTransaction) -> Self {
+        Self { tag, wallet: transaction.wallet, bytes: transaction.bytes.clone() }
+    }
+}
+
+/// The signed transactions that are neither in flight nor known to have ended, by wallet and nonce.
+#[derive(Default)]
+struct Spares {
+    by_wallet: FxHashMap<WalletId, BTreeMap<u64, Box<SignedTransaction>>>,
+    count: usize,
+}
+
+impl Spares {
+    fn insert(&mut self, transaction: SignedTransaction) {
+        self.count += 1;
+        self.by_wallet.entry(transaction.wallet).or_default().insert(transaction.nonce, transaction.into());
+    }
+
+    /// Removes the lowest nonce of `wallet` if it is below `end_nonce` and `is_allowed` agrees.
+    fn pop_lowest(
+        &mut self,
+        wallet: WalletId,
+        end_nonce: u64,
+        is_allowed: impl FnOnce() -> bool,
+    ) -> Option<SignedTransaction> {
+        let Entry::Occupied(mut entry) = self.by_wallet.entry(wallet) else { return None };
+        let lowest = entry.get_mut().first_entry().filter(|lowest| *lowest.key() < end_nonce && is_allowed());
+        let transaction = lowest?.remove();
+        self.count -= 1;
+        if entry.get().is_empty() {
+            entry.remove();
+        }
+        Some(*transaction)
+    }
+}
+
+/// The submissions by tag.
+#[derive(Default)]
+struct Submissions {
+    /// The recent ones, with consecutive tags.
+    window: VecDeque<Submission>,
+    first_tag: u64,
+    /// Those that are measured as misses, and still in flight.
+    late: FxHashMap<u64, Submission>,
+}
+
+impl Submissions {
+    fn find_recent(&self, tag: u64) -> Option<&Submission> {
+        self.window.get(tag.checked_sub(self.first_tag)? as usize)
+    }
+
+    fn find_mut(&mut self, tag: u64) -> Option<&mut Submission> {
+        match tag.checked_sub(self.first_tag) {
+            Some(index) => self.window.get_mut(index as usize),
+            None => self.late.get_mut(&tag),
+        }
+    }
+}
 
 pub(super) struct Dispatcher {
-    /// A transaction that is not confirmed this long after its scheduled time is a miss.
-    timeout_us: u64,
-    retry_queue: RetryQueue,
+    pub meter: Meter,
+    /// The records of the submissions that have left the dispatcher, for the caller to take.
+    pub history: Vec<HistoryRecord>,
+    submissions: Submissions,
+    spares: Spares,
+    resend_queue: ResendQueue,
     /// The confirmed transactions that the workload submits a second time.
-    repeated_indexes: Vec<u32>,
-    next_index: usize,
+    repetitions: Vec<Request>,
+    finality_log: FinalityLog,
+    /// The next submission that is checked for a gap before it.
+    gap_scan_tag: u64,
+    /// The submissions in the window that have not ended.
     unresolved_count: usize,
+    last_arrival_us: u64,
     highest_confirmed_slot: Option<Slot>,
-    record: SenderRecord,
 }
 
 impl Dispatcher {
-    pub fn new(record: SenderRecord, timeout_us: u64) -> Self {
+    pub fn new(meter: Meter) -> Self {
         Self {
-            timeout_us,
-            retry_queue: RetryQueue::default(),
-            repeated_indexes: Vec::new(),
-            next_index: 0,
-            unresolved_count: record.schedule.len(),
+            meter,
+            history: Vec::new(),
+            submissions: Submissions::default(),
+            spares: Spares::default(),
+            resend_queue: ResendQueue::default(),
+            repetitions: Vec::new(),
+            finality_log: FinalityLog::default(),
+            gap_scan_tag: 0,
+            unresolved_count: 0,
+            last_arrival_us: 0,
             highest_confirmed_slot: None,
-            record,
         }
     }
 
-    /// Returns the indexes of the transactions to submit at `now_us`.
-    pub fn take_due(&mut self, now_us: u64) -> Vec<u32> {
-        let mut indexes = self.retry_queue.take_due(now_us);
-        indexes.retain(|index| self.record.observations[*index as usize].status == Status::Queued);
-        while self.next_index < self.record.observations.len() {
-            let entry = *self.record.schedule.get_entry(self.next_index);
-            let Some(lag_us) = now_us.checked_sub(entry.time_us) else { break };
-            self.record.scheduling_lag.record_duration(lag_us);
-            if self.retry_queue.contains_wallet(entry.wallet) {
-                // The wallet's earlier refusal is the reason if this transaction misses its timeout.
-                self.record.observations[self.next_index].was_refused = true;
-                self.enqueue_retry(self.next_index);
-            } else {
-                indexes.push(self.next_index as u32);
+    /// Returns what to submit at `now_us`, when `arrivals` have fallen due.
+    pub fn handle_tick(&mut self, arrivals: Vec<Arrival>, now_us: u64) -> anyhow::Result<Vec<Request>> {
+        let (mut requests, step_count) =
+            (std::mem::take(&mut self.repetitions), MAX_TICK_STEPS + 2 * arrivals.len());
+        self.resend_queue.advance_time(now_us, arrivals.len());
+        while let Some(tag) = self.resend_queue.pop_due(|tag| {
+            self.submissions.find_recent(tag).is_some_and(|submission| submission.status == Status::Queued)
+        }) {
+            let submission = self.submissions.find_mut(tag).expect("the submission is queued");
+            (submission.status, submission.was_resent) = (Status::InFlight, true);
+            requests.push(Request::new(tag, &submission.transaction));
+        }
+        for Arrival { time_us, mut transaction } in arrivals {
+            self.meter.record_arrival(transaction.wallet, time_us, now_us);
+            self.last_arrival_us = time_us;
+            if let Some(spare) = self.spares.pop_lowest(transaction.wallet, transaction.nonce, || true) {
+                self.spares.insert(std::mem::replace(&mut transaction, spare));
             }
-            self.next_index += 1;
+            requests.push(self.add_submission(transaction, time_us, false));
         }
-        indexes.iter().for_each(|index| self.record.observations[*index as usize].set_in_flight());
-        indexes.append(&mut self.repeated_indexes);
-        indexes
+        self.fill_gaps(now_us, &mut requests);
+        for _ in 0..step_count {
+            if !self.submissions.window.front().is_some_and(|first| self.is_measurable(first, now_us)) {
+                break;
+            }
+            self.retire_first();
+        }
+        let length = self.spares.count + self.submissions.late.len();
+        ensure!(
+            length <= MAX_BACKLOG_LENGTH,
+            "a sender thread holds {length} refused or unanswered transactions, expected at most {MAX_BACKLOG_LENGTH}"
+        );
+        Ok(requests)
     }
 
-    /// Records an event whose tag is an index of [`Self::take_due`].
+    fn add_submission(
+        &mut self,
+        transaction: SignedTransaction,
+        scheduled_us: u64,
+        is_gap_fill: bool,
+    ) -> Request {
+        let request =
+            Request::new(self.submissions.first_tag + self.submissions.window.len() as u64, &transaction);
+        self.unresolved_count += 1;
+        self.submissions.window.push_back(Submission {
+            transaction,
+            scheduled_us,
+            status: Status::InFlight,
+            is_gap_fill,
+            was_resent: is_gap_fill,
+            was_refused: false,
+            confirmation: None,
+        });
+        request
+    }
+
+    /// Submits the spares behind which admitted transactions wait, because their wallet's next arrival may be far away.
+    fn fill_gaps(&mut self, now_us: u64, requests: &mut Vec<Request>) {
+        if self.spares.count == 0 {
+            return;
+        }
+        self.gap_scan_tag = self.gap_scan_tag.max(self.submissions.first_tag);
+        for _ in 0..MAX_TICK_STEPS {
+            let submission = self.submissions.find_recent(self.gap_scan_tag);
+            let Some(submission) =
+                submission.filter(|other| other.scheduled_us + GAP_FILL_DELAY_US <= now_us)
+            else {
+                return self.gap_scan_tag = 0;
+            };
+            self.gap_scan_tag += 1;
+            let SignedTransaction { wallet, nonce, .. } = submission.transaction;
+            if submission.status != Status::Ended
+                && let Some(spare) = self.spares.pop_lowest(wallet, nonce, || self.resend_queue.try_spend())
+            {
+                self.meter.measurements.counts.gap_fills += 1;
+                requests.push(self.add_submission(spare, now_us, true));
+            }
+        }
+    }
+
+    fn is_measurable(&self, submission: &Submission, now_us: u64) -> bool {
+        let age_us = now_us.saturating_sub(submission.scheduled_us);
+        age_us > self.meter.settings.timeout_us
+            || age_us > MIN_RETENTION_US
+                && submission.status == Status::Ended
+                && (submission.confirmation.is_none()
+                    || self.finality_log.find_finalized_time(submission).is_some())
+    }
+
+    /// Measures the first submission of the window, and removes it.
+    fn retire_first(&mut self) {
+        let Submissions { window, first_tag, late } = &mut self.submissions;
+        let submission = window.pop_front().expect("the window is not empty");
+        let finalized_us = self.finality_log.find_finalized_time(&submission);
+        if !submission.is_gap_fill {
+            self.meter.record_submission(&submission, finalized_us);
+        }
+        self.unresolved_count -= usize::from(submission.status != Status::Ended);
+        if submission.status != Status::InFlight {
+            self.history.push(submission.build_history_record(finalized_us));
+        }
+        match submission.status {
+            Status::InFlight => drop(late.insert(*first_tag, submission)),
+            Status::Queued => self.spares.insert(submission.transaction),
+            Status::Ended => {}
+        }
+        *first_tag += 1;
+    }
+
+    /// Records an event whose tag is that of a [`Request`].
     pub fn handle_event(&mut self, event: ForwarderEvent, now_us: u64) {
         match event {
             ForwarderEvent::Ended { tag, endpoint, slot, ending, .. }
             | ForwarderEvent::Repeated { tag, endpoint, slot, ending, .. } => match ending {
                 StreamEnding::Executed { code, entry_index, is_partial } => {
-                    self.record.observations[tag as usize].is_partial |= is_partial;
-                    self.handle_outcome(endpoint, tag as usize, Outcome { slot, entry_index, code }, now_us)
+                    let (outcome, endpoint) = (Outcome { slot, entry_index, code }, endpoint as u32);
+                    self.handle_outcome(tag, Confirmation { outcome, time_us: now_us, endpoint, is_partial })
                 }
-                StreamEnding::Superseded => self.handle_refusal(tag as usize, None, None, now_us),
-                StreamEnding::Expired => {
-                    self.handle_refusal(tag as usize, Some(ErrorCode::Expired), None, now_us)
-                }
+                StreamEnding::Superseded => self.handle_refusal(tag, None, false, now_us),
+                StreamEnding::Expired => self.handle_refusal(tag, Some(ErrorCode::Expired), false, now_us),
             },
             ForwarderEvent::Refused { tag, error } => {
                 let is_retryable = error.is_retryable() || error.get_name() == ErrorCode::NonceTooFarAhead;
-                let retry_after_us = error.data.retry_after_ms.unwrap_or(0).saturating_mul(1000);
-                self.handle_refusal(
-                    tag as usize,
-                    Some(error.get_name()),
-                    is_retryable.then_some(retry_after_us),
-                    now_us,
-                );
+                self.handle_refusal(tag, Some(error.get_name()), is_retryable, now_us);
             }
             ForwarderEvent::TimedOut { tag } => {
-                if self.record.observations[tag as usize].status == Status::InFlight {
-                    self.record.resubmitted_after_timeout += 1;
-                    self.enqueue_retry(tag as usize);
+                if self.submissions.find_mut(tag).is_some_and(|other| other.status == Status::InFlight) {
+                    self.meter.measurements.counts.resubmitted_after_timeout += 1;
+                    self.enqueue_resend(tag, now_us);
                 }
             }
             ForwarderEvent::Finalized(watermark) => {
-                self.record.finality_log.record_slot(watermark.slot, now_us)
+                let oldest_us = now_us.saturating_sub(2 * self.meter.settings.timeout_us);
+                self.finality_log.record_slot(watermark.slot, now_us, oldest_us)
             }
             ForwarderEvent::Disconnected { .. } => {}
         }
     }
 
-    fn handle_outcome(&mut self, endpoint: usize, index: usize, outcome: Outcome, now_us: u64) {
-        let observation = &mut self.record.observations[index];
-        match observation.get_confirmation() {
-            Some((first_outcome, _)) if first_outcome == outcome => self.record.repeated_outcome_count += 1,
-            Some(_) => self.record.conflicting_outcomes.push((index as u32, outcome)),
+    fn handle_outcome(&mut self, tag: u64, confirmation: Confirmation) {
+        let Some(submission) = self.submissions.find_mut(tag) else { return };
+        let outcome = confirmation.outcome;
+        self.highest_confirmed_slot = self.highest_confirmed_slot.max(Some(outcome.slot));
+        match submission.confirmation {
+            Some(first) if first.outcome == outcome => self.meter.measurements.counts.repeated_outcomes += 1,
+            // At most one of the two outcomes passes the history check.
+            Some(_) => self
+                .history
+                .push(HistoryRecord { outcome: Some(outcome), ..submission.build_history_record(None) }),
             None => {
-                self.unresolved_count -= usize::from(observation.status != Status::Abandoned);
-                observation.set_confirmation(outcome, endpoint, now_us);
-                self.repeated_indexes
-                    .extend(self.record.schedule.get_entry(index).retry.then_some(index as u32));
+                submission.confirmation = Some(confirmation);
+                self.meter.record_confirmation(submission, confirmation.time_us);
+                if submission.was_resent {
+                    self.resend_queue.record_success();
+                }
+                if submission.transaction.retry && submission.status != Status::Ended {
+                    self.repetitions.push(Request::new(tag, &submission.transaction));
+                }
+                self.end_submission(tag);
             }
         }
-        self.highest_confirmed_slot = self.highest_confirmed_slot.max(Some(outcome.slot));
     }
 
-    /// `code` is `None` for a superseded transaction. `retry_after_us` is `None` if no retry of the same bytes can succeed.
-    fn handle_refusal(
-        &mut self,
-        index: usize,
-        code: Option<ErrorCode>,
-        retry_after_us: Option<u64>,
-        now_us: u64,
-    ) {
-        match self.record.refusal_counts.iter_mut().find(|(other, _)| *other == code) {
-            Some((_, count)) => *count += 1,
-            None => self.record.refusal_counts.push((code, 1)),
+    /// `code` is `None` for a superseded transaction.
+    fn handle_refusal(&mut self, tag: u64, code: Option<ErrorCode>, is_retryable: bool, now_us: u64) {
+        self.meter.count_refusal(code);
+        let submission = self.submissions.find_mut(tag);
+        let Some(submission) = submission.filter(|other| other.status == Status::InFlight) else { return };
+        if !std::mem::replace(&mut submission.was_refused, true) && !submission.is_gap_fill {
+            self.meter.record_refusal(submission.scheduled_us, now_us);
         }
-        let observation = &mut self.record.observations[index];
-        if observation.status != Status::InFlight {
-            return;
+        if is_retryable && self.meter.settings.retries_refusals {
+            return self.enqueue_resend(tag, now_us);
         }
-        observation.was_refused = true;
-        if observation.is_first_submission {
-            let scheduled_us = self.record.schedule.get_entry(index).time_us;
-            self.record.refusal_latency.record_duration(now_us - scheduled_us);
-        }
-        if let Some(retry_after_us) = retry_after_us {
-            self.retry_queue.record_refusal(now_us, retry_after_us);
-            self.enqueue_retry(index);
-        } else {
-            observation.status = Status::Abandoned;
-            self.unresolved_count -= 1;
+        let transaction = self.end_submission(tag);
+        // Both of these mean that the nonce is consumed.
+        if !matches!(code, None | Some(ErrorCode::HistoryUnavailable)) {
+            self.spares.insert(transaction);
         }
     }
 
-    /// Whether every transaction is finalized or abandoned, or the last one has timed out.
-    pub fn is_finished(&self, now_us: u64) -> bool {
-        let Some(last_index) = self.record.observations.len().checked_sub(1) else { return true };
-        now_us > self.record.schedule.get_entry(last_index).time_us + self.timeout_us
+    /// Queues a submission that is in flight, or makes it a spare if it is already a miss.
+    fn enqueue_resend(&mut self, tag: u64, now_us: u64) {
+        if tag < self.submissions.first_tag {
+            let transaction = self.end_submission(tag);
+            return self.spares.insert(transaction);
+        }
+        self.submissions.find_mut(tag).expect("the submission is in flight").status = Status::Queued;
+        self.resend_queue.push(tag, now_us);
+    }
+
+    /// Marks the known submission `tag` as ended, and returns its transaction.
+    fn end_submission(&mut self, tag: u64) -> SignedTransaction {
+        if tag < self.submissions.first_tag {
+            let submission = self.submissions.late.remove(&tag).expect("the submission is known");
+            self.history.push(submission.build_history_record(None));
+            return submission.transaction;
+        }
+        let submission = self.submissions.find_mut(tag).expect("the submission is known");
+        let previous_status = std::mem::replace(&mut submission.status, Status::Ended);
+        self.unresolved_count -= usize::from(previous_status != Status::Ended);
+        let bytes = std::mem::take(&mut submission.transaction.bytes);
+        SignedTransaction { bytes, ..submission.transaction }
+    }
+
+    /// Whether every submission so far is finalized or refused, or the last arrival has timed out.
+    pub fn is_idle(&self, now_us: u64) -> bool {
+        now_us > self.last_arrival_us + self.meter.settings.timeout_us
             || self.unresolved_count == 0
-                && self
-                    .highest_confirmed_slot
-                    .is_none_or(|slot| self.record.finality_log.find_time(slot).is_some())
+                && self.highest_confirmed_slot.is_none_or(|slot| self.finality_log.find_time(slot).is_some())
     }
 
-    pub fn into_record(self) -> SenderRecord {
-        self.record
-    }
-
-    fn enqueue_retry(&mut self, index: usize) {
-        self.record.observations[index].status = Status::Queued;
-        self.retry_queue.push(index as u32, self.record.schedule.get_entry(index).wallet);
+    /// Measures the remaining submissions, and adds them to the history.
+    pub fn retire_all(&mut self) {
+        while !self.submissions.window.is_empty() {
+            self.retire_first();
+        }
+        let late_submissions = self.submissions.late.drain().map(|(_, submission)| submission);
+        self.history.extend(late_submissions.map(|submission| submission.build_history_record(None)));
     }
 }
 

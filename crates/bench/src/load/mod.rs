@@ -1,17 +1,20 @@
 //! The timed phase: sender threads, readers and the status monitor.
 //!
-//! Each sender thread has its own forwarder and the wallets of some validators, so the threads share no lock. One
+//! Each sender thread has its own forwarders and the wallets of some validators, so the threads share no lock. One
 //! ticker thread wakes the senders and readers, because the runtime's timers round up to whole milliseconds.
 
 mod dispatcher;
+mod machine;
+mod meter;
 mod monitor;
 mod reads;
 mod record;
-mod retry_queue;
+mod resend_queue;
 mod sender;
+mod signers;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
@@ -20,9 +23,15 @@ use mesa_types::ChainId;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
-pub(crate) use self::monitor::{ValidatorRecord, ValidatorUsage};
-pub(crate) use self::reads::ReadRecord;
-pub(crate) use self::record::SenderRecord;
+pub(crate) use self::machine::GeneratorUsage;
+pub(crate) use self::meter::MeterSettings;
+pub(crate) use self::monitor::ValidatorUsage;
+use self::sender::Sender;
+pub(crate) use self::signers::{Schedule, Signers};
+use crate::Shard;
+use crate::checker::Violations;
+use crate::measurements::Measurements;
+use crate::recorder::HistorySender;
 use crate::sites::SiteNetwork;
 
 /// The default timeout is the longer of these.
@@ -42,6 +51,12 @@ pub struct LoadSettings {
     pub early_outcomes: bool,
     /// The number of sender threads. At most one per validator is used.
     pub sender_thread_count: usize,
+    /// The number of clients, each with its own connections and key. Each sender thread gets equally many.
+    pub client_count: usize,
+    /// Whether a refused transaction is sent again, and is a miss only after the timeout.
+    pub retries_refusals: bool,
+    /// The memory for transactions that are signed before they are due.
+    pub sign_ahead_bytes: usize,
     /// Finalized balance reads per second on each validator.
     pub read_rate: u64,
     /// Transactions scheduled in this many first seconds are counted and checked, but are in no percentile.
@@ -61,6 +76,8 @@ pub(crate) struct SenderPlan {
     pub thread_indexes: Vec<usize>,
     /// Per thread, the address of every endpoint.
     pub addresses: Vec<Vec<String>>,
+    /// The site of each thread, or none.
+    pub site_names: Vec<String>,
 }
 
 impl SenderPlan {
@@ -70,6 +87,7 @@ impl SenderPlan {
         Self {
             thread_indexes: (0..addresses.len()).map(|endpoint| endpoint % thread_count).collect(),
             addresses: vec![addresses.to_vec(); thread_count],
+            site_names: Vec::new(),
         }
     }
 
@@ -81,6 +99,7 @@ impl SenderPlan {
                 .map(|endpoint| network.sites.get_site(endpoint, home_count))
                 .collect(),
             addresses: site_indexes.map(|site| network.list_rpc_addresses(site).to_vec()).collect(),
+            site_names: network.sites.list_names().to_vec(),
         }
     }
 }
@@ -88,7 +107,8 @@ impl SenderPlan {
 /// What the tasks of the timed phase share.
 pub(crate) struct LoadContext {
     pub settings: LoadSettings,
-    pub timeout_us: u64,
+    pub meter: MeterSettings,
+    pub shard: Shard,
     pub chain_id: ChainId,
     pub addresses: Vec<String>,
     /// The addresses from this index on are those of replacements.
@@ -101,6 +121,8 @@ pub(crate) struct LoadContext {
     pub duration_us: u64,
     /// The highest slot that any validator has reported as finalized.
     pub finalized_slot: AtomicU64,
+    /// The time of the latest confirmation at any sender, or 0.
+    pub last_outcome_us: AtomicU64,
 }
 
 impl LoadContext {
@@ -110,21 +132,14 @@ impl LoadContext {
     }
 }
 
-/// Everything that the timed phase observed.
-pub(crate) struct LoadRecord {
-    pub senders: Vec<SenderRecord>,
-    pub reads: Vec<ReadRecord>,
-    /// The first `endpoint_count` are the nodes that the clients used.
-    pub validators: Vec<ValidatorRecord>,
-    pub endpoint_count: usize,
-}
-
-/// Sends the schedule of each of `records` from its own thread. They are in the order of the [`SenderPlan`]'s threads.
+/// Sends each of `schedules` from its own thread. They are in the order of the [`SenderPlan`]'s threads. The violations
+/// are those of the reads.
 pub(crate) fn run_load(
     runtime: &Handle,
     context: Arc<LoadContext>,
-    records: Vec<SenderRecord>,
-) -> anyhow::Result<LoadRecord> {
+    schedules: Vec<Schedule>,
+    history: HistorySender,
+) -> anyhow::Result<(Measurements, Violations)> {
     let (ticker, ticks) = watch::channel(());
     let (stop_monitors, stop_signal) = watch::channel(());
     let endpoints = 0..context.addresses.len();
@@ -136,13 +151,13 @@ pub(crate) fn run_load(
     let readers: Vec<_> = (endpoints.take(context.home_count).filter(|_| context.settings.read_rate > 0))
         .map(|endpoint| runtime.spawn(reads::run_reader(context.clone(), endpoint, ticks.clone())))
         .collect();
-    let spawn_sender = |(thread_index, record)| {
-        let (context, ticks) = (context.clone(), ticks.clone());
-        std::thread::Builder::new()
-            .name(format!("sender-{thread_index}"))
-            .spawn(move || sender::run_sender(context, record, thread_index, ticks))
+    let machine = runtime.spawn(machine::monitor_machine(context.clone(), stop_signal));
+    let spawn_sender = |(thread_index, schedule)| {
+        let (context, history, ticks) = (context.clone(), history.clone(), ticks.clone());
+        let sender = Sender { context, thread_index, schedule, history, ticks };
+        std::thread::Builder::new().name(format!("sender-{thread_index}")).spawn(|| sender.run_schedule())
     };
-    let senders = records.into_iter().enumerate().map(spawn_sender).collect::<Result<Vec<_>, _>>()?;
+    let senders = schedules.into_iter().enumerate().map(spawn_sender).collect::<Result<Vec<_>, _>>()?;
     drop(ticks);
     // The senders and readers drop their receivers when they finish.
     let mut tick_time = context.start_time;
@@ -152,11 +167,31 @@ pub(crate) fn run_load(
         tick_time = (tick_time + context.settings.send_interval).max(Instant::now());
     }
     drop(stop_monitors);
-    let senders = senders.into_iter().map(|thread| thread.join().expect("a sender thread does not panic"));
-    Ok(LoadRecord {
-        endpoint_count: context.addresses.len(),
-        senders: senders.collect::<Result<_, _>>()?,
-        reads: runtime.block_on(join_all(readers)).into_iter().collect::<Result<_, _>>()?,
-        validators: runtime.block_on(join_all(monitors)).into_iter().collect::<Result<_, _>>()?,
-    })
+    let mut total = Measurements { duration_us: context.duration_us, ..runtime.block_on(machine)?? };
+    for thread in senders {
+        total.merge_measurements(&thread.join().expect("a sender thread does not panic")?);
+    }
+    total.generators[0].scheduling_lag_ms = total.scheduling_lag.compute_percentiles();
+    // Confirmations that stop before the schedule ends leave a last gap.
+    if let last_us @ 1.. = context.last_outcome_us.load(Ordering::Relaxed) {
+        let gap_us = total.last_arrival_us.saturating_sub(last_us);
+        total.longest_confirmation_gap_us = total.longest_confirmation_gap_us.max(gap_us);
+    }
+    let mut violations = Violations::default();
+    for reads in runtime.block_on(join_all(readers)) {
+        let reads = reads?;
+        total.reads.merge_histogram(&reads.latency);
+        total.read_scheduling_lag.merge_histogram(&reads.scheduling_lag);
+        total.missed_read_count += reads.missed_count;
+        violations.merge_violations(&reads.violations);
+    }
+    for validator in runtime.block_on(join_all(monitors)) {
+        let validator = validator?;
+        total.validators.push(validator.usage);
+        total.vetoed_slots.extend(validator.vetoed_slots);
+        for (second, memory_bytes) in total.seconds.iter_mut().zip(validator.memory_bytes) {
+            second.max_memory_bytes = second.max_memory_bytes.max(memory_bytes);
+        }
+    }
+    Ok((total, violations))
 }

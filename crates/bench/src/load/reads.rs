@@ -55,7 +55,7 @@ pub(super) async fn run_reader(
     endpoint: usize,
     mut ticks: watch::Receiver<()>,
 ) -> ReadRecord {
-    let (rate, timeout_us) = (context.settings.read_rate, context.timeout_us);
+    let (rate, timeout_us) = (context.settings.read_rate, context.meter.timeout_us);
     let read_count = (context.duration_us * rate).div_ceil(SECOND_US);
     let reader = Reader {
         context: &context,
@@ -150,7 +150,7 @@ impl Reader<'_> {
         let ReaderState { record, outstanding, .. } = &mut *self.state.lock();
         let (Some(finalized_slot), Some(response)) = (outstanding.remove(&index), response) else { return };
         let latency_us = self.context.get_time_us() - self.get_scheduled_us(index);
-        if self.measured_indexes.contains(&index) && latency_us <= self.context.timeout_us {
+        if self.measured_indexes.contains(&index) && latency_us <= self.context.meter.timeout_us {
             record.latency.record_duration(latency_us);
         }
         let (address, slot) = (self.address, response.context.slot);

@@ -2,9 +2,11 @@
 //! generates the same sequence and keeps its own wallets.
 
 mod markets;
+mod shape;
 mod wallets;
 
 use anyhow::ensure;
+use itertools::Itertools;
 use mesa_testnet::{DEFAULT_MARKET_COUNT, StateLayout};
 use mesa_types::{AssetId, WalletId};
 use rand::{Rng, SeedableRng};
@@ -12,8 +14,9 @@ use rand_distr::Exp1;
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
 
 use self::markets::MarketModel;
+pub use self::shape::{LoadShape, RateStep};
 use self::wallets::WalletSampler;
-use crate::operation::{Action, BatchPayment, Operation, SettlementLeg};
+use crate::operation::{Action, BatchPayment, Operation, Operations, SettlementLeg};
 
 const REFERENCE_MIX: Mix = Mix { market_share: 0.08, requote_share: 0.45, institution_share: 0.0 };
 /// With its bursts, 60% of all transactions are requotes.
@@ -144,12 +147,52 @@ pub struct Workload {
 impl Workload {
     /// Generates the operations in order of `time_us`. `layout` must come from [`StateLayout::new_with_markets`].
     pub fn generate_operations(self, layout: StateLayout) -> anyhow::Result<impl Iterator<Item = Operation>> {
+        self.build_generator(layout, LoadShape::default())
+    }
+
+    /// Like [`Self::generate_operations`], with the rate steps and the light clients of `shape`.
+    pub fn generate_shaped_operations(
+        self,
+        layout: StateLayout,
+        shape: &LoadShape,
+    ) -> anyhow::Result<Operations> {
+        let generator = self.build_generator(layout, shape.clone())?;
+        if shape.light_rate == 0 {
+            return Ok(Box::new(generator));
+        }
+        let (light_wallets, mean_interval_us) =
+            (shape.list_light_wallets(&layout), 1e6 / shape.light_rate as f64);
+        let (mut random, mut time_us) = (Random::seed_from_u64(!self.seed), 0.0);
+        let draw_light_payment = move || {
+            time_us += random.sample::<f64, _>(Exp1) * mean_interval_us;
+            let [wallet, to] = [(); 2].map(|()| WalletId(random.random_range(light_wallets.clone())));
+            let action =
+                Action::Transfer { to, asset: AssetId::FEE, amount: random.random_range(1..=MAX_AMOUNT) };
+            let time_us = time_us as u64;
+            (time_us < self.duration_us).then_some(Operation {
+                time_us,
+                wallet,
+                action,
+                unaffected: false,
+                retry: false,
+            })
+        };
+        let payments = std::iter::from_fn(draw_light_payment);
+        Ok(Box::new(generator.merge_by(payments, |left, right| left.time_us <= right.time_us)))
+    }
+
+    fn build_generator(self, layout: StateLayout, shape: LoadShape) -> anyhow::Result<Generator> {
         ensure!(self.rate > 0, "rate is 0, expected at least 1");
         ensure!(layout.wallet_count >= 8, "wallet_count is {}, expected at least 8", layout.wallet_count);
         let mut random = Random::seed_from_u64(self.seed);
         // The last two wallets are reserved: one owns the hot account and is the single sender, and the very last
         // funds other clients that run beside the benchmark.
-        let wallets = layout.market_maker_count..layout.wallet_count - 2;
+        let mut wallets = layout.market_maker_count..layout.wallet_count - 2;
+        if shape.light_rate > 0 {
+            let count = layout.wallet_count;
+            ensure!(count >= 16, "wallet_count is {count}, expected at least 16 with light clients");
+            wallets.end = shape.list_light_wallets(&layout).start;
+        }
         let uniform_share = match self.name {
             WorkloadName::Uniform | WorkloadName::Batches => 1.0,
             WorkloadName::National => NATIONAL_UNIFORM_SHARE,
@@ -159,6 +202,7 @@ impl Workload {
         let institutions = wallets.start..wallets.start + institution_count;
         Ok(Generator {
             workload: self,
+            shape,
             layout,
             payers: WalletSampler::new(wallets.clone(), uniform_share, &mut random),
             payees: WalletSampler::new(wallets, uniform_share, &mut random),
@@ -173,6 +217,7 @@ impl Workload {
 
 struct Generator {
     workload: Workload,
+    shape: LoadShape,
     layout: StateLayout,
     payers: WalletSampler,
     payees: WalletSampler,
@@ -320,7 +365,8 @@ impl Iterator for Generator {
             && matches!(self.workload.name, WorkloadName::RequoteBursts | WorkloadName::ManyMarkets);
         let settlement_rate = if has_settlements { LARGE_SETTLEMENT_RATE } else { 0.0 };
         let factor = pulse.map_or(1.0, |pulse| pulse.factor);
-        let rate = self.workload.rate as f64 * factor + settlement_rate;
+        let base_rate = self.shape.find_rate(self.time_us as u64).unwrap_or(self.workload.rate);
+        let rate = base_rate as f64 * factor + settlement_rate;
         self.time_us += self.random.sample::<f64, _>(Exp1) * 1e6 / rate;
         let time_us = self.time_us as u64;
         (time_us < self.workload.duration_us).then(|| {
@@ -441,6 +487,25 @@ mod tests {
         // The first of 200 million Zipf ranks has 5.1% of the Zipf-distributed draws.
         let busiest_share = count_busiest_sender(&operations) as f64 / operations.len() as f64;
         assert!((busiest_share - 0.2 * 0.051).abs() < 0.002, "busiest_share is {busiest_share}");
+    }
+
+    #[test]
+    fn rate_steps_leave_the_light_clients_rate_constant() {
+        let workload =
+            Workload { name: WorkloadName::Reference, rate: 10_000, duration_us: 3_000_000, seed: 1 };
+        let rate_steps = ["2:5000", "1:40000"].map(|text| text.parse().unwrap()).into();
+        let (shape, layout) =
+            (LoadShape { rate_steps, light_rate: 2_000 }, StateLayout::new(1_000, 2_000).unwrap());
+        let operations: Vec<_> = workload.generate_shaped_operations(layout, &shape).unwrap().collect();
+        assert!(operations.is_sorted_by_key(|operation| operation.time_us));
+        let counts = operations.iter().counts_by(|operation| {
+            (operation.time_us / 1_000_000, shape.list_light_wallets(&layout).contains(&operation.wallet.0))
+        });
+        for (second, expected) in (0..).zip([10_000, 40_000, 5_000]) {
+            assert!(counts[&(second, false)].abs_diff(expected) < expected / 20, "{counts:?}");
+            assert!(counts[&(second, true)].abs_diff(2_000) < 200, "{counts:?}");
+        }
+        assert!(["1", "1:0", "-1:5", "NaN:5"].iter().all(|text| text.parse::<RateStep>().is_err()));
     }
 
     #[test]

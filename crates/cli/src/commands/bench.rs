@@ -7,8 +7,8 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, ensure};
 use clap::ValueEnum;
 use mesa_bench::{
-    Benchmark, CheckMode, HeavyClient, LoadSettings, Operation, Report, Shard, SiteMap, Target, Workload,
-    WorkloadName,
+    Benchmark, CheckMode, HeavyClient, LoadSettings, LoadShape, Operations, Report, Shard, SiteMap, Target,
+    Workload, WorkloadName,
 };
 use mesa_client::routing::DEFAULT_HEDGE_DELAY;
 use mesa_testnet::{DEFAULT_MARKET_COUNT, InitialState, StateLayout};
@@ -19,8 +19,7 @@ use crate::output::OutputFormat;
 const MAX_DEFAULT_SENDER_THREADS: usize = 4;
 /// Each further thread costs the validators more and smaller messages.
 const RATE_PER_SENDER_THREAD: u64 = 25_000;
-/// Every transaction is signed in advance and takes about 300 bytes of memory.
-const MAX_TRANSACTION_COUNT: f64 = 1e9;
+const MAX_SECONDS: f64 = 86_400.0;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("target").required(true).args(["local", "rpc", "write_trace"]))]
@@ -54,6 +53,8 @@ pub struct Arguments {
     /// Transactions per second, summed over all shards.
     #[arg(long, default_value_t = 10_000, conflicts_with = "trace", help_heading = "Workload")]
     rate: u64,
+    #[command(flatten, next_help_heading = "Workload")]
+    shape: LoadShape,
     /// The length of the workload.
     #[arg(long, default_value_t = 10.0, conflicts_with = "trace", help_heading = "Workload")]
     seconds: f64,
@@ -66,6 +67,9 @@ pub struct Arguments {
     /// Finalized balance reads per second on each validator [default: 200 for growth, otherwise 0].
     #[arg(long, value_name = "RATE", help_heading = "Workload")]
     read_rate: Option<u32>,
+    /// Sets --read-rate to this many reads per transaction of --rate.
+    #[arg(long, value_name = "COUNT", conflicts_with_all = ["read_rate", "trace"], help_heading = "Workload")]
+    reads_per_write: Option<u8>,
     /// Runs this client against the first validator, beside the workload. It is in no latency.
     #[arg(long, value_enum, value_name = "NAME", help_heading = "Workload")]
     heavy_client: Option<HeavyClient>,
@@ -92,6 +96,16 @@ pub struct Arguments {
     /// Takes each outcome only once the validator that reports it has executed its block.
     #[arg(long, help_heading = "Sending")]
     no_early_outcomes: bool,
+    /// Divides the wallets among this many clients, rounded up to a multiple of the sender threads. Each has its own
+    /// connections.
+    #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..), help_heading = "Sending")]
+    clients: u16,
+    /// Sends a refused transaction again until the timeout, instead of counting it as a miss at once. --fault implies it.
+    #[arg(long, help_heading = "Sending")]
+    retry_refused: bool,
+    /// The memory for transactions that are signed before they are due. A longer workload is signed while it is sent.
+    #[arg(long, value_name = "MIB", default_value_t = 1_024, value_parser = clap::value_parser!(u32).range(1..), help_heading = "Sending")]
+    sign_ahead_mib: u32,
     /// [default: one per 25,000 tx/s, at most 4 and half the cores]
     #[arg(long, value_name = "COUNT", help_heading = "Sending")]
     sender_threads: Option<usize>,
@@ -169,7 +183,8 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
-    let (description, state, operations) = load_workload(&arguments)?;
+    let LoadedWorkload { description, state, operations, duration_us, light_wallets } =
+        load_workload(&arguments)?;
     if let (Some(path), InitialState::Workload(layout)) = (&arguments.write_trace, state) {
         let mut count = 0;
         mesa_bench::write_json_lines(path, &layout, operations.inspect(|_| count += 1))?;
@@ -183,18 +198,32 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         time.with_context(|| format!("--start-at is {seconds}, expected a Unix time in seconds"))
     };
     let half_core_count = std::thread::available_parallelism().map_or(1, usize::from) / 2;
+    let shard_count = arguments.shard.unwrap_or(Shard::WHOLE).count as u64;
     let needed_thread_count = match arguments.state.trace {
         Some(_) => usize::MAX,
-        None => arguments
-            .rate
-            .div_ceil(RATE_PER_SENDER_THREAD * arguments.shard.unwrap_or(Shard::WHOLE).count as u64)
+        None => arguments.shape.find_max_rate(arguments.rate).div_ceil(RATE_PER_SENDER_THREAD * shard_count)
             as usize,
     };
+    let endpoint_count = match (arguments.local, arguments.gateways) {
+        (None, _) => arguments.rpc.len(),
+        (Some(count), 0) | (_, count) => count,
+    };
+    let read_rate = match arguments.reads_per_write {
+        Some(count) => {
+            arguments.rate.saturating_mul(count.into()) / shard_count / endpoint_count.max(1) as u64
+        }
+        None => arguments.read_rate.unwrap_or(arguments.workload.get_read_rate()).into(),
+    };
+    let retries_refusals = arguments.retry_refused;
+    #[cfg(feature = "fault-injection")]
+    let retries_refusals = retries_refusals || !arguments.fault.is_empty();
     let report = mesa_bench::run_benchmark(Benchmark {
         target: build_target(&arguments, state)?,
         description,
         state,
         operations,
+        duration_us,
+        light_wallets,
         shard: arguments.shard,
         start_time: arguments.start_at.map(parse_start_time).transpose()?,
         settings: LoadSettings {
@@ -205,7 +234,10 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
             sender_thread_count: arguments
                 .sender_threads
                 .unwrap_or(half_core_count.min(MAX_DEFAULT_SENDER_THREADS).min(needed_thread_count)),
-            read_rate: arguments.read_rate.unwrap_or(arguments.workload.get_read_rate()).into(),
+            client_count: arguments.clients.into(),
+            retries_refusals,
+            sign_ahead_bytes: (arguments.sign_ahead_mib as usize) << 20,
+            read_rate,
             warmup_seconds: arguments.warmup_seconds.into(),
         },
         heavy_client: arguments.heavy_client,
@@ -229,30 +261,45 @@ pub fn print_report(report: &Report, output: OutputFormat) -> anyhow::Result<()>
     Ok(())
 }
 
-type Operations = Box<dyn Iterator<Item = Operation>>;
+/// The fields of a [`Benchmark`] that the workload determines.
+struct LoadedWorkload {
+    description: String,
+    state: InitialState,
+    operations: Operations,
+    duration_us: u64,
+    light_wallets: std::ops::Range<u32>,
+}
 
-fn load_workload(arguments: &Arguments) -> anyhow::Result<(String, InitialState, Operations)> {
+fn load_workload(arguments: &Arguments) -> anyhow::Result<LoadedWorkload> {
     if let Some(path) = &arguments.state.trace {
         let (layout, operations) = mesa_bench::read_trace(path)?;
-        let description = format!("trace of {} operations, {}", operations.len(), describe_layout(&layout));
-        return Ok((description, InitialState::Trace(layout), Box::new(operations.into_iter())));
+        return Ok(LoadedWorkload {
+            description: format!("trace of {} operations, {}", operations.len(), describe_layout(&layout)),
+            state: InitialState::Trace(layout),
+            duration_us: operations.last().map_or(0, |last| last.time_us + 1),
+            operations: Box::new(operations.into_iter()),
+            light_wallets: 0..0,
+        });
     }
-    let Arguments { workload: name, rate, seconds, seed, .. } = *arguments;
+    let Arguments { workload: name, rate, seconds, seed, ref shape, .. } = *arguments;
+    ensure!(seconds <= MAX_SECONDS, "--seconds is {seconds}, expected at most {MAX_SECONDS}");
     let count = rate as f64 * seconds;
-    ensure!(
-        (1.0..=MAX_TRANSACTION_COUNT).contains(&count),
-        "--rate times --seconds is {count}, expected 1 to {MAX_TRANSACTION_COUNT}"
-    );
-    let layout = arguments.state.build_layout(name.get_market_count())?;
-    let operations =
-        Workload { name, rate, duration_us: (seconds * 1e6) as u64, seed }.generate_operations(layout)?;
-    let name = name.to_possible_value().expect("no workload is hidden");
+    ensure!(count >= 1.0, "--rate times --seconds is {count}, expected at least 1");
+    let (layout, duration_us) =
+        (arguments.state.build_layout(name.get_market_count())?, (seconds * 1e6) as u64);
     let description = format!(
-        "{} at {rate} tx/s for {seconds} s, seed {seed}, {}",
-        name.get_name(),
+        "{}{} at {rate} tx/s for {seconds} s{shape}, seed {seed}, {}",
+        name.to_possible_value().expect("no workload is hidden").get_name(),
+        if name == WorkloadName::National { " without payment ids" } else { "" },
         describe_layout(&layout)
     );
-    Ok((description, InitialState::Workload(layout), Box::new(operations)))
+    Ok(LoadedWorkload {
+        description,
+        state: InitialState::Workload(layout),
+        operations: Workload { name, rate, duration_us, seed }.generate_shaped_operations(layout, shape)?,
+        duration_us,
+        light_wallets: shape.list_light_wallets(&layout),
+    })
 }
 
 fn describe_layout(layout: &StateLayout) -> String {

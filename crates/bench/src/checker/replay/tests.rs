@@ -1,5 +1,7 @@
 //! Plants each kind of violation in an otherwise correct chain.
 
+use std::fs::File;
+
 use mesa_client::api::encoding::Base64;
 use mesa_storage::{Snapshot, SnapshotHeader};
 use mesa_testnet::{InitialState, StateLayout};
@@ -7,9 +9,9 @@ use mesa_types::block::FIRST_RULES_VERSION;
 use mesa_types::{BlockHeader, BlockId, BlockResult, ChainId, Code, PayloadBuilder, WalletId};
 
 use super::*;
-use crate::history::Outcome;
+use crate::history::HistoryRecord;
 use crate::operation::Class;
-use crate::schedule::{Schedule, SigningContext};
+use crate::schedule::{Arrival, SigningContext, sign_for_test};
 use crate::{Workload, WorkloadName};
 
 const CHAIN_ID: ChainId = ChainId([7; 32]);
@@ -18,7 +20,7 @@ const BLOCK_LENGTH: usize = 100;
 /// What validators served and what clients saw.
 struct Evidence {
     genesis_file: tempfile::NamedTempFile,
-    schedule: Schedule,
+    schedule: Vec<Arrival>,
     /// Produces the correct results.
     producer: Auditor,
     blocks: Vec<RawBlock>,
@@ -41,14 +43,8 @@ impl Evidence {
             .write(genesis_file.path())
             .unwrap();
         let workload = Workload { name, rate: 1000, duration_us: u64::MAX, seed: 1 };
-        let operations: Vec<_> =
-            workload.generate_operations(layout).unwrap().take(transaction_count).collect();
-        let schedule = Schedule::sign_operations(
-            &SigningContext::new_for_test(CHAIN_ID, layout, 1),
-            &operations,
-            &mut [0; 300],
-        )
-        .unwrap();
+        let operations = workload.generate_operations(layout).unwrap().take(transaction_count);
+        let schedule = sign_for_test(&SigningContext::new_for_test(CHAIN_ID, layout, 1), operations);
         let producer = Auditor::load_snapshot_file(genesis_file.path()).unwrap();
         let mut evidence = Self { genesis_file, schedule, producer, blocks: Vec::new(), records: Vec::new() };
         let indexes: Vec<_> = (0..transaction_count).collect();
@@ -62,7 +58,7 @@ impl Evidence {
 
     fn append_block(&mut self, indexes: &[usize]) {
         let mut payload = PayloadBuilder::default();
-        indexes.iter().for_each(|index| payload.push(self.schedule.get_bytes(*index)));
+        indexes.iter().for_each(|index| payload.push(&self.schedule[*index].transaction.bytes));
         let (payload, head) = (payload.finish(), self.producer.get_head());
         let header = BlockHeader {
             rules_version: FIRST_RULES_VERSION,
@@ -81,7 +77,7 @@ impl Evidence {
             .filter(|(_, receipt)| !receipt.get_code().is_rejection())
         {
             let outcome = Some(Outcome { slot: header.slot, entry_index, code: receipt.get_code() as u16 });
-            let id = self.schedule.compute_transaction_id(indexes[entry_index as usize]);
+            let id = self.schedule[indexes[entry_index as usize]].transaction.id;
             self.records.push(HistoryRecord {
                 id,
                 wallet: WalletId(0),
@@ -112,12 +108,17 @@ impl Evidence {
     }
 
     fn run_replay(&self) -> Replay {
-        let mut replay = Replay::new(Auditor::load_snapshot_file(self.genesis_file.path()).unwrap());
+        self.run_replay_to_file(tempfile::tempfile().unwrap())
+    }
+
+    fn run_replay_to_file(&self, outcomes_file: File) -> Replay {
+        let auditor = Auditor::load_snapshot_file(self.genesis_file.path()).unwrap();
+        let mut replay = Replay::new(auditor, Outcomes::create(outcomes_file, CHAIN_ID).unwrap());
         for block in &self.blocks {
             replay
                 .apply_block(PreparedBlock::new(replay.get_checker(), block.clone()), Commitment::Finalized);
         }
-        self.records.iter().for_each(|record| replay.check_record(record));
+        self.records.iter().for_each(|record| replay.check_outcome(record.id, record.outcome.unwrap()));
         replay
     }
 
@@ -138,7 +139,8 @@ fn assert_violations(replay: &Replay, expected: &[ViolationKind]) {
 fn correct_chain_has_no_violation_and_everything_is_compared() {
     let evidence = Evidence::new();
     let mut replay = evidence.run_replay();
-    let accounts = replay.list_touched_accounts();
+    let accounts = replay.list_touched_accounts(0, usize::MAX);
+    assert_eq!(replay.list_touched_accounts(accounts[9].0 + 1, 5), accounts[10..15]);
     accounts
         .iter()
         .for_each(|account| replay.check_balance(*account, 3, evidence.producer.get_balance(account.0)));
@@ -195,23 +197,24 @@ fn outcomes_file_detects_the_same_wrong_records_as_the_replay() {
     let mut evidence = Evidence::new();
     evidence.records[50].outcome.as_mut().unwrap().code = Code::Overflow as u16;
     evidence.records[250].id.0[13] ^= 1;
-    let mut replay = Replay::new(Auditor::load_snapshot_file(evidence.genesis_file.path()).unwrap());
-    let mut file = Vec::new();
-    Outcomes::write_header(&mut file, CHAIN_ID).unwrap();
-    for block in &evidence.blocks {
-        replay.apply_block(PreparedBlock::new(replay.get_checker(), block.clone()), Commitment::Finalized);
-        replay.outcomes.write_last_block(&mut file).unwrap();
-    }
-    let (chain_id, outcomes) = Outcomes::read_file(&file[..]).unwrap();
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let expected = evidence.run_replay_to_file(file.reopen().unwrap());
+    let (chain_id, outcomes) = Outcomes::open(file.reopen().unwrap()).unwrap();
     let (mut report, mut violations) = (outcomes.count_contents(), Violations::default());
-    evidence.records.iter().for_each(|record| outcomes.check_record(record, &mut report, &mut violations));
-    let expected = evidence.run_replay();
+    for record in &evidence.records {
+        outcomes.check_outcome(record.id, record.outcome.unwrap(), &mut report, &mut violations);
+    }
     assert_violations(&expected, &[ViolationKind::WrongReceipt, ViolationKind::MissingTransaction]);
     assert_eq!((chain_id, report, violations.0), (CHAIN_ID, expected.report, expected.violations.0));
-    let error = Outcomes::read_file(&file[..file.len() - 1]).err().unwrap();
+    let bytes = std::fs::read(file.path()).unwrap();
+    let open_bytes = |bytes| {
+        std::fs::write(file.path(), bytes).unwrap();
+        Outcomes::open(file.reopen().unwrap())
+    };
+    let error = open_bytes(&bytes[..bytes.len() - 1]).err().unwrap();
     let slot = evidence.blocks[2].header.slot;
     assert_eq!(error.to_string(), format!("slot {slot} has 1599 bytes of entries, expected 1600"));
-    assert!(Outcomes::read_file(&file[1..]).is_err());
+    assert!(open_bytes(&bytes[1..]).is_err());
 }
 
 #[test]
@@ -231,7 +234,7 @@ fn skipped_nonce_is_reported() {
     let mut evidence = Evidence::new();
     (evidence.blocks, evidence.records) = (Vec::new(), Vec::new());
     evidence.producer = Auditor::load_snapshot_file(evidence.genesis_file.path()).unwrap();
-    evidence.append_block(&[(0..).find(|index| evidence.schedule.get_entry(*index).nonce == 1).unwrap()]);
+    evidence.append_block(&[(0..).find(|index| evidence.schedule[*index].transaction.nonce == 1).unwrap()]);
     evidence.claim_first_entry_applied();
     assert_violations(&evidence.run_replay(), &[ViolationKind::WrongReceipt, ViolationKind::NonceOrder]);
 }
@@ -247,7 +250,7 @@ fn block_that_does_not_extend_the_chain_is_reported() {
 fn wrong_balance_and_disagreeing_validator_are_reported() {
     let evidence = Evidence::new();
     let mut replay = evidence.run_replay();
-    let account = replay.list_touched_accounts()[5];
+    let account = replay.list_touched_accounts(0, 6)[5];
     replay.check_balance(account, 3, evidence.producer.get_balance(account.0).map(|balance| balance + 1));
     replay.check_agreement("validator", 3, evidence.blocks[1].result.compute_hash());
     assert_violations(&replay, &[ViolationKind::WrongBalance, ViolationKind::Disagreement]);
@@ -258,7 +261,7 @@ fn market_workloads_produce_fills_and_few_failures() {
     for (name, transactions_per_fill) in [(WorkloadName::Reference, 4), (WorkloadName::DeepBook, 15)] {
         let evidence = Evidence::generate_history(name, 20_000);
         let market_count =
-            (0..20_000).filter(|index| evidence.schedule.get_entry(*index).class == Class::Market).count();
+            (0..20_000).filter(|index| evidence.schedule[*index].transaction.class == Class::Market).count();
         let fill_count =
             evidence.list_events().iter().filter(|event| matches!(event, Event::Fill { .. })).count();
         let failure_count =
