@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use super::block_file::DATA_FILE;
-use super::read_back::ReadBack;
+use super::read_back::{PackNumbers, ReadBack, find_lost_pack};
 use super::volume::Volume;
 use super::{Context, History, PRUNED_EXTENSION, RETAINED_VOLUME_COUNT};
 use crate::background::{StopSignal, remove_file_gradually};
@@ -114,6 +114,24 @@ impl History {
             .find(|heights| !heights.is_empty()))
     }
 
+    /// Whether the history store still lists every object of the read-back. A read-back can take hours, and waiting for a
+    /// core prolongs it, so the deleting thread asks again itself.
+    fn has_store_kept_packs(&self, packs: &PackNumbers) -> bool {
+        let Some(store) = &self.config.history_store else { return true };
+        match find_lost_pack(&*store.objects, packs) {
+            Ok(None) => return true,
+            Ok(Some(prefix)) => {
+                tracing::warn!(
+                    prefix,
+                    "the history store has lost an object since its read-back, which is repeated"
+                );
+                self.retention.round.lock().start_next_round();
+            }
+            Err(error) => tracing::warn!(%error, "cannot list the history store, so nothing is pruned"),
+        }
+        false
+    }
+
     /// The caller holds `maintenance_lock`.
     pub(super) fn prune_expired(&self, finalized_height: u64, stop: &StopSignal) -> Result<()> {
         if self.config.history_retention_blocks.is_none() {
@@ -125,6 +143,7 @@ impl History {
         let round = self.retention.round.lock();
         let (first_unarchived_height, is_stale) =
             (self.find_first_unarchived_height(&round), round.is_stale((self.config.read_clock)()));
+        let packs = round.sealed.packs.clone();
         drop(round);
         let first_kept_height = self.find_first_kept_height(finalized_height)?.min(first_unarchived_height);
         let plan = self.plan_pruning(first_kept_height);
@@ -147,6 +166,9 @@ impl History {
         }
         if plan.end_height > 0 {
             self.restore_checkpoints(plan.end_height, finalized_height, stop)?;
+            if !self.has_store_kept_packs(&packs) {
+                return Ok(());
+            }
             self.record_pruning(&plan, stop)?;
         }
         self.volumes.write().drain(..plan.whole_volumes.len());

@@ -65,6 +65,26 @@ fn a_read_back_expires_while_another_destination_delays_the_pruning() {
 }
 
 #[test]
+fn slow_reads_do_not_extend_a_read_back_over_an_outage_of_another_destination() {
+    let config = StoreConfig {
+        history_retention_blocks: Some(20),
+        prunes_only_archived: true,
+        snapshot_interval_blocks: 6,
+        ..build_config()
+    };
+    let model = ChainModel::new(110, 1);
+    let node = SteppedNode::start(&model, 0, config);
+    let store = &node.finalize_to(&model, 100).stepped.store;
+    let (mut slow_read_back, start_time) = (build_read_back(store, 100), read_clock());
+    advance_clock(Duration::from_secs(10));
+    slow_read_back.record_heights(1..101, start_time..read_clock());
+    advance_clock(Duration::from_secs(6));
+    store.set_archived_heights(vec![slow_read_back, build_read_back(store, 100)]);
+    store.prune_history().unwrap();
+    assert_eq!(get_first_stored_height(&node), 1);
+}
+
+#[test]
 fn a_read_back_is_renewed_while_maintenance_delays_the_pruning() {
     let (model, objects) = (ChainModel::new(110, 6), MemoryObjects::new(0));
     let mut node = SteppedNode::start_validator(&model, &objects, true);

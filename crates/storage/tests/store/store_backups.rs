@@ -168,14 +168,19 @@ fn a_writer_indexes_the_blocks_of_a_backup_that_lacks_a_merged_index_and_its_las
 
 /// A later loss is equivalent to one after the pruning (`journal/bugs/stale-read-back-deletes-only-copy.md`).
 #[test]
-fn a_writer_keeps_the_blocks_that_the_store_has_lost_over_five_seconds_before_their_pruning() {
+fn a_writer_keeps_the_blocks_that_the_store_has_lost_just_before_their_pruning() {
     let (model, objects) = (ChainModel::new(110, 3), MemoryObjects::new(0));
     let writer = SteppedNode::start_validator(&model, &objects, true);
     writer.finalize_to(&model, 100).stepped.run_sealing().unwrap();
-    objects.remove_objects("blocks").unwrap();
-    advance_clock(std::time::Duration::from_millis(5_001));
+    objects.remove_objects(&objects.list_objects("blocks/")[1]).unwrap();
     writer.stepped.store.prune_history().unwrap();
     assert_eq!(writer.stepped.store.list_history_gaps(), []);
+
+    // The next read-backs find the loss, and seal those blocks again.
+    assert!(writer.stepped.run_sealing().unwrap_err().is_damage());
+    assert!((0..5).any(|_| writer.stepped.run_sealing().is_ok()));
+    writer.stepped.store.prune_history().unwrap();
+    assert_ne!(writer.stepped.store.list_history_gaps(), []);
 }
 
 /// Its current set starts at this height.

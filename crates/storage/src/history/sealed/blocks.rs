@@ -139,7 +139,7 @@ impl<'a> BlockWriter<'a> {
 
 /// Reads the blocks of one segment.
 pub(crate) struct BlockReader<'a> {
-    cursor: TreeCursor<'a>,
+    pub(super) cursor: TreeCursor<'a>,
     store: &'a HistoryStore,
     /// The segment's root.
     root: PageReference,

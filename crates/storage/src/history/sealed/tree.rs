@@ -22,6 +22,7 @@ use super::concurrency::ThreadBudget;
 use super::objects::HistoryStoreConfig;
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::encode;
+use crate::history::read_back::PackNumbers;
 
 pub(super) type Key = u128;
 /// The content of an inner page: each child with its lowest key, ascending. The first child also has all lower keys.
@@ -288,12 +289,15 @@ pub(super) struct TreeCursor<'a> {
     recent_pages: VecDeque<(Hash, Page)>,
     /// The name and the content of the pack of the last leaf.
     pack: (String, Bytes),
+    /// The packs whose leaves a sequential cursor has read.
+    pub leaf_packs: PackNumbers,
 }
 
 impl<'a> TreeCursor<'a> {
     /// Reads single pages, through the cache.
     pub fn open_cached(pages: &'a PageStore, root: PageReference) -> Self {
-        Self { pages, root, is_sequential: false, recent_pages: VecDeque::new(), pack: Default::default() }
+        let (recent_pages, pack, leaf_packs) = Default::default();
+        Self { pages, root, is_sequential: false, recent_pages, pack, leaf_packs }
     }
 
     /// Reads whole packs and bypasses the cache, so it shows what the store has now.
@@ -311,6 +315,7 @@ impl<'a> TreeCursor<'a> {
                 return self.pages.read_page(reference);
             }
             self.pack = (name, self.pages.read_pack(reference, None)?);
+            self.leaf_packs.entry(reference.prefix.format_name()).or_default().insert(reference.pack_number);
         }
         let start = reference.offset as usize;
         reference.decode_page(self.pack.1.get(start..start + reference.length as usize).unwrap_or_default())

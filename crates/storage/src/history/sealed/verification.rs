@@ -281,6 +281,9 @@ impl<'a> StoreVerifier<'a> {
             self.state.damaged_height.take_if(|damaged_height| *damaged_height == height);
             let end_time = (shared.history.config.read_clock)();
             self.state.verified.record_heights(height..height + 1, start_time..end_time);
+            for (prefix, numbers) in std::mem::take(&mut reader.cursor.leaf_packs) {
+                self.state.verified.packs.entry(prefix).or_default().extend(numbers);
+            }
             start_time = end_time;
             if receipt_count >= STEP_RECEIPT_COUNT {
                 break;
