@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt};
+use object_store::client::{HttpError, HttpErrorKind};
 use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
 use tokio::runtime::{Handle, Runtime};
@@ -16,6 +17,8 @@ pub(crate) const RANGE_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// Bounds the threads that a hung file system can occupy.
 const MAX_BLOCKING_THREADS: usize = 64;
+/// S3 throttles each prefix separately, so other requests can succeed meanwhile.
+const TEMPORARY_STATUSES: [&str; 5] = ["408", "429", "502", "503", "504"];
 
 pub(crate) type SharedStore = Arc<dyn ObjectStore>;
 /// It may block.
@@ -29,10 +32,26 @@ pub(crate) struct BlockingClient {
     runtime: Option<Runtime>,
 }
 
+/// Whether a server or its proxy has throttled the request or could not be reached, which is no evidence of damage.
+fn is_temporary_failure(error: &Error) -> bool {
+    let mut causes = std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
+    causes.any(|cause| match cause.downcast_ref::<HttpError>() {
+        Some(error) => matches!(error.kind(), HttpErrorKind::Connect | HttpErrorKind::Timeout),
+        // The library exposes the status only in this message.
+        None => cause
+            .to_string()
+            .strip_prefix("Server returned non-2xx status code: ")
+            .is_some_and(|text| TEMPORARY_STATUSES.iter().any(|status| text.starts_with(status))),
+    })
+}
+
+/// Only [`ErrorKind::Other`] can count as damage to the object, if it persists.
 fn convert_error(error: Error) -> io::Error {
     let kind = match error {
         Error::NotFound { .. } => ErrorKind::NotFound,
         Error::AlreadyExists { .. } => ErrorKind::AlreadyExists,
+        Error::PermissionDenied { .. } | Error::Unauthenticated { .. } => ErrorKind::PermissionDenied,
+        _ if is_temporary_failure(&error) => ErrorKind::ResourceBusy,
         _ => ErrorKind::Other,
     };
     io::Error::new(kind, error)
@@ -92,7 +111,11 @@ impl mesa_storage::ObjectStore for BlockingClient {
         let bytes = self.run_request(name, RANGE_TIMEOUT, move |store, path| async move {
             match store.get_range(&path, range.clone()).await {
                 // The library has no error kind for a range that starts beyond the end.
-                Err(Error::Generic { .. }) if store.head(&path).await?.size < range.end => Ok(Bytes::new()),
+                Err(error @ Error::Generic { .. })
+                    if !is_temporary_failure(&error) && store.head(&path).await?.size < range.end =>
+                {
+                    Ok(Bytes::new())
+                }
                 result => result,
             }
         })?;
@@ -138,5 +161,47 @@ impl std::fmt::Debug for BlockingClient {
 impl Drop for BlockingClient {
     fn drop(&mut self) {
         self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use mesa_storage::ObjectStore;
+    use object_store::RetryConfig;
+    use object_store::aws::AmazonS3Builder;
+
+    use super::*;
+
+    #[test]
+    fn throttling_and_denied_access_are_no_evidence_of_damage() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let store = AmazonS3Builder::new()
+            .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+            .with_allow_http(true)
+            .with_bucket_name("bucket")
+            .with_access_key_id("dummy")
+            .with_secret_access_key("dummy")
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+        let store: SharedStore = Arc::new(store.build().unwrap());
+        let client = BlockingClient::new(Arc::new(move || Ok(store.clone()))).unwrap();
+        // The name of an object is the status of its response.
+        std::thread::spawn(move || {
+            for mut stream in listener.incoming().map_while(Result::ok) {
+                let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+                let lines = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+                let status = &lines[0].split_once("/bucket/").unwrap().1[..3];
+                write!(stream, "HTTP/1.1 {status} X\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+                    .unwrap();
+            }
+        });
+        let temporary = TEMPORARY_STATUSES.map(|status| (status, ErrorKind::ResourceBusy));
+        for (status, expected) in
+            temporary.into_iter().chain([("403", ErrorKind::PermissionDenied), ("500", ErrorKind::Other)])
+        {
+            assert_eq!(client.read_object(status, None).unwrap_err().kind(), expected, "{status}");
+        }
     }
 }
