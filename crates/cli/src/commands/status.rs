@@ -16,7 +16,7 @@ pub struct Arguments {
 
 pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let status = run_future(async {
-        Ok(arguments.network.connect_for_history().await?.call(&GetStatus {}).await?.value)
+        Ok(arguments.network.connect_for_status().await?.call(&GetStatus {}).await?.value)
     })?;
     output.print_result(&status, || format_status(&status))?;
     let state = get_state_name(&status.node);

@@ -111,7 +111,13 @@ enum Command {
         signer: SignerArguments,
     },
     /// Consume the sender's next nonce, which voids a draft. A trade key's draft needs that key as --key.
-    SkipNonce(SignerArguments),
+    SkipNonce {
+        /// The draft is the main key's. A wallet with a trade key needs this, because that key's drafts stay valid.
+        #[arg(long)]
+        main_key_only: bool,
+        #[command(flatten)]
+        signer: SignerArguments,
+    },
 }
 
 #[derive(clap::Args)]
@@ -253,16 +259,16 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
                 let key = new_key.get_key(|path| link_new_key(path, wallet))?;
                 sender.execute_instruction(Instruction::RecoverWallet { wallet, key }, output).await
             }
-            Command::SkipNonce(signer) => {
+            Command::SkipNonce { main_key_only, signer } => {
                 let sender = signer.open_sender(&network).await?;
                 let method = GetWallet { wallet: sender.wallet.get_id() };
                 let info = sender.get_client().read(&method, ReadOptions::CONFIRMED).await?.value;
-                if info.is_trade_key_granted && !sender.wallet.get_sequence().is_trade {
-                    eprintln!(
-                        "warning: the trade key has its own nonces, so its drafts stay valid; to void them, run this \
-                         with the trade key as --key, or run `mesa wallet revoke-trade-key`"
-                    );
-                }
+                ensure!(
+                    main_key_only || !info.is_trade_key_granted || sender.wallet.get_sequence().is_trade,
+                    "nothing is voided, because the wallet's trade key has its own nonces, which the main key cannot \
+                     consume. For a draft of the trade key, pass that key as --key, or run `mesa wallet \
+                     revoke-trade-key`. For a draft of the main key, pass --main-key-only"
+                );
                 sender.execute_instruction(Instruction::Noop, output).await
             }
             Command::OpenAccount { asset, owner, signer } => {

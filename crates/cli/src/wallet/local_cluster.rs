@@ -8,7 +8,7 @@ use mesa_testnet::NetworkDirectory;
 use mesa_types::ChainId;
 use mesa_validator::Config;
 
-fn parse_loopback_port(address: &str) -> Option<u16> {
+pub(super) fn parse_loopback_port(address: &str) -> Option<u16> {
     let authority = address.split_once("://").map_or(address, |(_, authority)| authority);
     let address: SocketAddr =
         authority.trim_end_matches('/').replace("localhost:", "127.0.0.1:").parse().ok()?;

@@ -4,6 +4,7 @@ pub mod account_history;
 pub mod amount;
 pub mod arguments;
 pub mod catalog;
+mod chain_pins;
 pub mod execution_report;
 pub mod format;
 pub mod journal;

@@ -8,6 +8,7 @@ use mesa_api::{Commitment, DEFAULT_RPC_ADDRESS, ErrorCode};
 use mesa_client::{Client, ClientError, ClientOptions};
 use mesa_types::{ChainId, Genesis, Hash};
 
+use super::chain_pins::ChainPins;
 use super::journal::StateDirectory;
 use super::local_cluster::find_local_chain;
 use super::predecessors::find_generation;
@@ -31,7 +32,7 @@ pub struct NetworkArguments {
         value_delimiter = ','
     )]
     old_archive: Vec<String>,
-    /// Refuse validators of any other chain.
+    /// Refuse validators of any other chain. The default is the chain that earlier commands used at these addresses.
     #[arg(long, global = true, env = "MESA_CHAIN_ID", value_name = "HEX")]
     chain_id: Option<ChainId>,
     /// Like --chain-id, from a genesis.json.
@@ -150,20 +151,33 @@ impl NetworkArguments {
             )
         };
         let chain_id = Some(self.get_chain_id()?.map_or_else(read_local_chain_id, Ok)?);
-        self.connect_with_options(ClientOptions {
-            requires_proofs: true,
-            ..self.build_options(chain_id, self.trust_node)
-        })
+        self.connect_with_options(
+            self.read_pins()?,
+            ClientOptions { requires_proofs: true, ..self.build_options(chain_id, self.trust_node) },
+        )
         .await
     }
 
     /// Like [`Self::connect_client`] for a command that reads the past, and so also accepts the archive of an ended chain.
     pub async fn connect_for_history(&self) -> anyhow::Result<Client> {
+        self.connect_to_any_node(self.read_pins()?).await
+    }
+
+    /// Like [`Self::connect_for_history`], but ignores the pinned chain, to show which one the nodes serve.
+    pub async fn connect_for_status(&self) -> anyhow::Result<Client> {
+        self.connect_to_any_node(ChainPins::read(None, &self.rpc)?).await
+    }
+
+    fn read_pins(&self) -> anyhow::Result<ChainPins<'_>> {
+        ChainPins::read(self.get_state_root().ok().as_deref(), &self.rpc)
+    }
+
+    async fn connect_to_any_node(&self, pins: ChainPins<'_>) -> anyhow::Result<Client> {
         let options = ClientOptions {
             allows_ended_chain: true,
             ..self.build_options(self.get_chain_id()?, self.trust_node)
         };
-        let client = self.connect_with_options(options).await?;
+        let client = self.connect_with_options(pins, options).await?;
         if let Some((tip, end)) = client.get_chain_tip().zip(client.get_genesis().end.as_ref()) {
             eprintln!(
                 "warning: chain {} ended at height {}, and the later transactions are on chain {}",
@@ -184,16 +198,21 @@ impl NetworkArguments {
     }
 
     async fn connect_to_chain(&self, chain_id: Option<ChainId>, trusts_node: bool) -> anyhow::Result<Client> {
-        self.connect_with_options(self.build_options(chain_id, trusts_node)).await
+        self.connect_with_options(self.read_pins()?, self.build_options(chain_id, trusts_node)).await
     }
 
-    async fn connect_with_options(&self, options: ClientOptions) -> anyhow::Result<Client> {
-        match Client::connect(&self.rpc, options).await.and_then(|client| {
+    async fn connect_with_options(
+        &self,
+        pins: ChainPins<'_>,
+        options: ClientOptions,
+    ) -> anyhow::Result<Client> {
+        match pins.connect_client(options).await.and_then(|client| {
             client.set_old_archives(&self.old_archive);
             // On a private node, even the catalog and a wallet's account ids need the token of some key.
-            client.add_access_key(&mesa_crypto::SigningKey::generate(), None).map(|()| client)
+            client.add_access_key(&mesa_crypto::SigningKey::generate(), None)?;
+            Ok(client)
         }) {
-            Err(error @ ClientError::Transport { .. }) => {
+            Err(error) if matches!(error.downcast_ref(), Some(ClientError::Transport { .. })) => {
                 let hint = if self.rpc == [DEFAULT_RPC_ADDRESS] {
                     "; start `mesa cluster` or set --rpc"
                 } else {
@@ -201,10 +220,9 @@ impl NetworkArguments {
                 };
                 let addresses =
                     Vec::from_iter(self.rpc.iter().map(|address| mesa_client::redact_address(address)));
-                Err(anyhow::Error::new(error)
-                    .context(format!("no node answers at {}{hint}", addresses.join(", "))))
+                Err(error.context(format!("no node answers at {}{hint}", addresses.join(", "))))
             }
-            result => Ok(result?),
+            result => result,
         }
     }
 }

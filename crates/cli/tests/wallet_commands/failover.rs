@@ -111,6 +111,43 @@ fn command_names_the_frozen_node_and_the_option_that_pins_the_chain() {
 }
 
 #[test]
+fn commands_keep_their_first_chain_while_its_nodes_are_down() {
+    let (own, other) = (Shell::start(1), Shell::start_with_name(1, Some("other".into())));
+    let [other_id, own_id] =
+        [&other, &own].map(|shell| shell.cluster.get_directory().read_genesis().unwrap().compute_chain_id());
+    let [own_address, other_address] =
+        [&own, &other].map(|shell| shell.cluster.list_rpc_addresses()[0].clone());
+    other.run_text(&format!("balance 1 --rpc {own_address}"));
+    drop(own);
+    let command =
+        format!("transfer --key alice --to bob --amount 1 --asset EUR --rpc {own_address},{other_address}");
+    other.assert_failure(&command, &format!("earlier commands used chain {own_id}"));
+    assert_eq!(
+        other.run_json(&format!("status --rpc {own_address},{other_address}"))["chainId"],
+        other_id.to_string()
+    );
+
+    other.run_text(&format!("{command} --chain-id {other_id}"));
+    other.run_text(&command);
+    assert_eq!(other.read_balance("bob", "EUR"), "1000002.00");
+}
+
+#[test]
+fn only_a_loopback_address_moves_to_a_new_chain_without_its_id() {
+    let (first, second) = (Shell::start(1), Shell::start_with_name(1, Some("second".into())));
+    let [proxy] = start_proxies(&second);
+    // Linux connects this address to the local host, but the commands do not count it as loopback.
+    let addresses = [proxy.address.clone(), proxy.address.replace("127.0.0.1", "0.0.0.0")];
+    second.run_text(&format!("balance 1 --rpc {}", addresses.join(",")));
+    let first_id = first.cluster.get_directory().read_genesis().unwrap().compute_chain_id();
+    for entry in second.directory.path().join("state/pinned-chains").read_dir().unwrap() {
+        std::fs::write(entry.unwrap().path(), first_id.to_string()).unwrap();
+    }
+    second.run_text(&format!("balance 1 --rpc {}", addresses[0]));
+    second.assert_failure(&format!("balance 1 --rpc {}", addresses[1]), "pass it once as --chain-id");
+}
+
+#[test]
 fn slow_link_does_not_change_the_validator() {
     let shell = Shell::start(1);
     let proxies: [_; 2] = start_proxies(&shell);

@@ -363,19 +363,20 @@ fn each_successful_one_of_concurrent_equal_transfers_pays() {
 }
 
 #[test]
-fn skip_nonce_names_the_commands_that_void_a_draft_of_the_trade_key() {
+fn skip_nonce_fails_if_it_may_leave_a_draft_of_the_trade_key_valid() {
     let shell = Shell::start(1);
     shell.run_text("order deposit --key alice --amount 100");
     shell.run_text("keygen trade.json");
     shell.run_text("wallet set-trade-key --key alice --new-key trade.json");
+    shell.run_text("order place --key alice --side buy --quantity 1 --price 1 --draft main.json");
+    shell.run_text("wallet skip-nonce --key alice --main-key-only");
+    shell.assert_failure("draft submit main.json", "had no effect");
     for (index, remedy) in ["skip-nonce --key trade.json", "revoke-trade-key --key alice"].iter().enumerate()
     {
         shell.run_text(&format!(
             "order place --key trade.json --side buy --quantity 1 --price 1 --draft {index}.json"
         ));
-        let output = shell.build_command("wallet skip-nonce --key alice").output().unwrap();
-        let has_warning = String::from_utf8_lossy(&output.stderr).contains("its drafts stay valid");
-        assert!(output.status.success() && has_warning, "{output:?}");
+        shell.assert_failure("wallet skip-nonce --key alice", "nothing is voided");
         shell.run_text(&format!("wallet {remedy}"));
         shell.assert_failure(&format!("draft submit {index}.json"), "had no effect");
     }
@@ -539,7 +540,8 @@ fn interrupted_settlement_blocks_writing_and_signing_its_repetition() {
         shell.assert_failure(&format!("settle sign second.json --key {wallet} --yes"), "could pay twice");
     }
     shell.run_text("settle sign second.json --key alice --yes --state-dir unused");
-    assert!(!shell.directory.path().join("unused").exists());
+    let entries = shell.directory.path().join("unused").read_dir().unwrap();
+    assert_eq!(Vec::from_iter(entries.map(|entry| entry.unwrap().file_name())), ["pinned-chains"]);
     assert_eq!(shell.run_json("resolve --key alice")[0]["status"], "applied");
     shell.run_text("settle sign second.json --key bob --yes");
 }
