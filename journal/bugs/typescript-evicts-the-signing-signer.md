@@ -1,11 +1,11 @@
-# TypeScript evicts the signer that is signing
+# TypeScript evicted the signer that is signing
 
-**Found by** a model tester of [the list of signers](typescript-dead-signer-breaks-open.md). It is open.
+**Found by** a model tester of [the list of signers](typescript-dead-signer-breaks-open.md).
 
 **Symptom.** A key has 16 signers, and a `Wallet.open` adds another while one signs a token. Once the others are locked, calls fail although that one works.
 
 **Cause.** `signWithAnySigner` moves the signer that it asks to the end of the list, and an addition evicts the last.
 
-**Proposed fix, not tried.** Evict in the order of addition.
+**Fix.** A signer that succeeds returns to the front even if it was evicted meanwhile. Protecting the signers that are being asked would let hung ones displace those that work.
 
-**Test.** `known_issue_new_signer_evicts_the_one_that_is_signing`.
+**Test.** "a signer that a 17th one evicts while it signs is kept".

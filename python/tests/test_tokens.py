@@ -169,7 +169,7 @@ def generate_keys(key_count: int) -> dict[str, SigningKey]:
 
 async def test_later_key_is_presented_after_a_cancelled_authentication() -> None:
     node, keys = MockNode(), generate_keys(1)
-    authenticator, node.paused_method = Authenticator("00" * 32, keys), "authenticate"
+    authenticator, node.paused_method = Authenticator("00" * 32, keys, "localhost"), "authenticate"
     call = asyncio.create_task(authenticator.call_method(node, "getWallet", {}, int))
     await node.has_paused.wait()
     call.cancel()
@@ -178,7 +178,7 @@ async def test_later_key_is_presented_after_a_cancelled_authentication() -> None
 
 
 async def test_read_during_the_first_presentation_has_every_key() -> None:
-    node, authenticator = MockNode(), Authenticator("00" * 32, generate_keys(300))
+    node, authenticator = MockNode(), Authenticator("00" * 32, generate_keys(300), "localhost")
     node.paused_method = "findTransactions"
     calls = [
         asyncio.create_task(authenticator.call_method(node, method, {}, int))

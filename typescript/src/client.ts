@@ -1,8 +1,10 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
+import { AccessKey } from "./access-keys.js";
 import { parseAddress, type InheritedWallets } from "./addresses.js";
-import { redactUrl, type AccessKey } from "./connection.js";
+import { ConnectBackoff } from "./backoff.js";
+import { redactUrl, type Connection } from "./connection.js";
 import { decodeHex } from "./encoding.js";
-import { GatewayError, InputError, MesaError } from "./errors.js";
+import { GatewayError, GatewayTimeoutError, InputError, MesaError } from "./errors.js";
 import { Gateways } from "./gateways.js";
 import { SigningKey, signVerifiedToken, type Signer } from "./keys.js";
 import { decodeRecord, decodeValue, decodeWallet } from "./models.js";
@@ -16,9 +18,13 @@ import type {
   WalletInfo,
   WireRecord,
 } from "./models.js";
+import { createSecureContext, type TlsOptions } from "./socket.js";
 
 const MAX_ACCESS_KEYS = 256;
-const MAX_SIGNERS_PER_KEY = 16;
+const DEFAULT_PAGE_LIMIT = 100;
+const MAX_PAGE_LIMIT = 1000;
+/** A timeout divides the length of history pages by this. It doubles after a response in this part of the timeout. */
+const PAGE_REDUCTION_DIVISOR = 8;
 const MAX_TIMEOUT_MS = 2 ** 30;
 
 export interface ClientOptions {
@@ -36,11 +42,15 @@ export interface ClientOptions {
   outcomeTimeoutMs?: number;
   /** The time after its signing at which a payment expires. The default is 30,000. */
   transactionLifetimeMs?: number;
+  /** Only in Node. The default trusts Node's authorities, and presents no certificate. */
+  tls?: TlsOptions;
 }
+
+type CompleteOptions = Required<Omit<ClientOptions, "tls">>;
 
 export interface HistoryOptions {
   cursor?: string;
-  /** The default is 100, and the maximum is 1,000. */
+  /** The default is 100, and the maximum is 1,000. A page can be shorter. */
   limit?: number;
 }
 
@@ -54,7 +64,7 @@ function parseUrl(text: string): string {
   return url;
 }
 
-function completeOptions(options: ClientOptions): Required<ClientOptions> {
+function completeOptions(options: ClientOptions): CompleteOptions {
   const { commitment = "finalized", requestTimeoutMs = 5000, retryTimeoutMs = 15_000 } = options;
   const { outcomeTimeoutMs = 120_000, transactionLifetimeMs = 30_000 } = options;
   const durations = { requestTimeoutMs, retryTimeoutMs, outcomeTimeoutMs, transactionLifetimeMs };
@@ -77,10 +87,14 @@ function completeOptions(options: ClientOptions): Required<ClientOptions> {
 
 /** Reads from one chain through a list of gateways, and fails over between them. */
 export class Client {
-  readonly options: Readonly<Required<ClientOptions>>;
+  readonly options: Readonly<CompleteOptions>;
   /** @internal */
   readonly gateways: Gateways;
   readonly #urls: string[];
+  readonly #backoffs: ConnectBackoff[];
+  readonly #secureContext: object | undefined;
+  /** A browser does not report the progress of a download, so on a slow link only a shorter page arrives in time. */
+  #maxPageLimit = MAX_PAGE_LIMIT;
   readonly #accessKeys: AccessKey[] = [];
   readonly #closure = new AbortController();
   #inheritedWallets: InheritedWallets[] = [];
@@ -91,6 +105,11 @@ export class Client {
     if (!Array.isArray(urls) || urls.length === 0)
       throw new InputError("urls is not a list of at least one gateway");
     this.#urls = urls.map(parseUrl);
+    this.#backoffs = urls.map(() => new ConnectBackoff());
+    const plainUrl = this.#urls.find((url) => !/^wss:/i.test(url));
+    if (options.tls && plainUrl)
+      throw new InputError(`tls is set, but a URL is ${redactUrl(plainUrl)}, expected https:// or wss://`);
+    this.#secureContext = options.tls && createSecureContext(options.tls);
     this.options = Object.freeze(completeOptions(options));
     this.gateways = this.createGateways();
   }
@@ -126,27 +145,25 @@ export class Client {
     if (key instanceof SigningKey) {
       this.#storeAccessKey(key, wallet);
     } else if (!this.#accessKeys.some(({ signers }) => signers.includes(key))) {
-      const { aud, exp } = await this.gateways.retryAttempt(this.options.retryTimeoutMs, (connection) =>
+      const claims = await this.gateways.retryAttempt(this.options.retryTimeoutMs, (connection) =>
         connection.fetchChallenge(),
       );
-      const unusedToken = await this.#waitForToken(signVerifiedToken(key, wallet, aud, exp));
-      this.#storeAccessKey(key, wallet, unusedToken);
+      const token = await this.#waitForToken(signVerifiedToken(key, wallet, claims));
+      this.#storeAccessKey(key, wallet, { host: claims.host, token });
     }
   }
 
   /** With `unusedToken`, `key` precedes the other signers of its public key. Without, it replaces them. */
-  #storeAccessKey(key: Signer, wallet: number, unusedToken?: string): void {
+  #storeAccessKey(key: Signer, wallet: number, unusedToken?: { host: string; token: string }): void {
     const added = this.#accessKeys.find(({ signers }) => signers[0]?.publicKey === key.publicKey);
     if (added) {
       if (added.signers[0] instanceof SigningKey) return;
-      const earlier = unusedToken === undefined ? [] : added.signers;
-      const evicted = earlier.filter((signer) => signer !== added.oldestSigner)[MAX_SIGNERS_PER_KEY - 2];
-      added.signers = [key, ...earlier.filter((signer) => signer !== evicted)];
-      if (earlier.length === 0) added.oldestSigner = key;
+      if (unusedToken) added.promoteSigner(key);
+      else added.replaceSigners(key);
     } else if (this.#accessKeys.length === MAX_ACCESS_KEYS) {
       throw new InputError(`the client already has ${MAX_ACCESS_KEYS} access keys, which is the maximum`);
     } else {
-      this.#accessKeys.push({ signers: [key], oldestSigner: key, wallet, unusedToken });
+      this.#accessKeys.push(new AccessKey(key, wallet, unusedToken));
     }
   }
 
@@ -192,13 +209,35 @@ export class Client {
   }
 
   /** Returns a page of the records that changed the account's balance, newest first. */
-  async getHistory(account: number, { cursor, limit }: HistoryOptions = {}): Promise<HistoryPage> {
+  async getHistory(
+    account: number,
+    { cursor, limit = DEFAULT_PAGE_LIMIT }: HistoryOptions = {},
+  ): Promise<HistoryPage> {
     const decodePage = (page: { items: WireRecord[]; nextCursor?: string; previousChainId?: string }) => ({
       records: page.items.map(decodeRecord),
       nextCursor: page.nextCursor ?? null,
       previousChainId: page.previousChainId ?? null,
     });
-    return (await this.readValue("getHistory", { account, cursor, limit }, decodePage)).value;
+    return this.gateways.retryAttempt(this.options.retryTimeoutMs, async (connection) => {
+      // The gateway refuses an invalid `limit`.
+      const count = limit <= MAX_PAGE_LIMIT ? Math.min(limit, this.#maxPageLimit) : limit;
+      const fastTime = performance.now() + this.options.requestTimeoutMs / PAGE_REDUCTION_DIVISOR;
+      try {
+        const { value } = await this.#readFrom(
+          connection,
+          "getHistory",
+          { account, cursor, limit: count },
+          decodePage,
+        );
+        if (performance.now() < fastTime)
+          this.#maxPageLimit = Math.max(this.#maxPageLimit, 2 * value.records.length);
+        return value;
+      } catch (error) {
+        if (error instanceof GatewayTimeoutError)
+          this.#maxPageLimit = Math.ceil(count / PAGE_REDUCTION_DIVISOR);
+        throw error;
+      }
+    });
   }
 
   /** @internal */
@@ -213,7 +252,11 @@ export class Client {
 
   /** @internal */
   createGateways(): Gateways {
-    return new Gateways(this.#urls, { ...this.options, accessKeys: this.#accessKeys });
+    return new Gateways(this.#urls, this.#backoffs, {
+      ...this.options,
+      accessKeys: this.#accessKeys,
+      secureContext: this.#secureContext,
+    });
   }
 
   /** @internal */
@@ -236,17 +279,27 @@ export class Client {
     decode: (value: never) => T,
     commitment = this.options.commitment,
   ): Promise<Response<T>> {
+    return this.gateways.retryAttempt(this.options.retryTimeoutMs, (connection) =>
+      this.#readFrom(connection, method, params, decode, commitment),
+    );
+  }
+
+  async #readFrom<T>(
+    connection: Connection,
+    method: string,
+    params: object,
+    decode: (value: never) => T,
+    commitment = this.options.commitment,
+  ): Promise<Response<T>> {
     // A finalized read without `minContextSlot` already includes every finalized outcome.
     const minContextSlot = commitment === "confirmed" ? this.#minSlot : undefined;
-    return this.gateways.retryAttempt(this.options.retryTimeoutMs, async (connection) => {
-      const { context, stale, value } = await connection.callMethod<never>(method, {
-        ...params,
-        commitment,
-        minContextSlot,
-      });
-      if (stale) throw new GatewayError(`${connection.url} is stale (${stale.cause})`);
-      this.raiseMinSlot(context.slot);
-      return { context, value: decodeValue(decode, value) };
+    const { context, stale, value } = await connection.callMethod<never>(method, {
+      ...params,
+      commitment,
+      minContextSlot,
     });
+    if (stale) throw new GatewayError(`${connection.url} is stale (${stale.cause})`);
+    this.raiseMinSlot(context.slot);
+    return { context, value: decodeValue(decode, value) };
   }
 }

@@ -1,26 +1,30 @@
-import { GatewayError, RpcError, type ErrorObject } from "./errors.js";
-import { signVerifiedToken, type Signer } from "./keys.js";
+import type { AccessKey } from "./access-keys.js";
+import type { ConnectBackoff } from "./backoff.js";
+import {
+  GatewayError,
+  GatewayTimeoutError,
+  IdleConnectionError,
+  RpcError,
+  type ErrorObject,
+} from "./errors.js";
+import type { TokenClaims } from "./keys.js";
 import type { GenesisInfo, Response } from "./models.js";
+import { Semaphore } from "./semaphore.js";
+import { openSocket, type Socket } from "./socket.js";
 
 /** The length of unread notifications, in characters, at which the connection closes. */
 const MAX_UNREAD_LENGTH = 4 << 20;
 const MAX_TOKEN_SECONDS = 24 * 3600;
-// Node 20 has no global WebSocket. That of later versions has no `terminate`, so a frozen gateway keeps the process alive.
-const isNode = "navigator" in globalThis && navigator.userAgent.startsWith("Node.js");
-const Socket =
-  "WebSocket" in globalThis && !isNode
-    ? WebSocket
-    : ((await import("ws")).default as unknown as typeof WebSocket);
-
-export interface AccessKey {
-  /** The signers of one public key, in the order in which they are asked. It is never empty. */
-  signers: Signer[];
-  /** The earliest of `signers`, which is never evicted. */
-  oldestSigner: Signer;
-  readonly wallet: number;
-  /** The next presentation takes this token, and does not call the signer. */
-  unusedToken?: string | undefined;
-}
+/** Further requests wait, and their timeouts start later. */
+const MAX_CONCURRENT_REQUESTS = 1024;
+/** A slower download counts towards a timeout. */
+const MIN_BYTES_PER_MS = 16;
+/** It bounds the wait for a gateway that sends other messages without end. */
+const MAX_TIMEOUT_FACTOR = 32;
+/** After this long without a call, a probe precedes the next, because a router may have dropped the socket. */
+const IDLE_MS = 2000;
+/** A probe's timeout is this plus the duration of the handshake, which is at least two round trips. */
+const MIN_PROBE_TIMEOUT_MS = 150;
 
 export interface ConnectionOptions {
   readonly chainId: string;
@@ -28,30 +32,7 @@ export interface ConnectionOptions {
   readonly outcomeTimeoutMs: number;
   /** The keys that sign access tokens. The list may grow. */
   readonly accessKeys: readonly AccessKey[];
-}
-
-interface Challenge {
-  aud: string;
-  exp: number;
-}
-
-/** Returns the token of the first signer that succeeds, or fails with the last one's error. */
-async function signWithAnySigner(accessKey: AccessKey, { aud, exp }: Challenge): Promise<string> {
-  let lastError: unknown;
-  for (const signer of accessKey.signers) {
-    const listOthers = () => accessKey.signers.filter((other) => other !== signer);
-    if (!accessKey.signers.includes(signer)) continue;
-    // If it never answers, the next connection asks the others first.
-    accessKey.signers = [...listOthers(), signer];
-    try {
-      const token = await signVerifiedToken(signer, accessKey.wallet, aud, exp);
-      if (accessKey.signers.includes(signer)) accessKey.signers = [signer, ...listOthers()];
-      return token;
-    } catch (error) {
-      lastError = error;
-    }
-  }
-  throw lastError;
+  readonly secureContext: object | undefined;
 }
 
 interface Message {
@@ -82,22 +63,46 @@ export function redactUrl(url: string): string {
 export class Connection {
   /** For messages, so it has no secrets. */
   readonly url: string;
-  readonly #socket: WebSocket & { terminate?: () => void };
+  readonly #host: string;
+  readonly #socket: Socket;
   readonly #options: ConnectionOptions;
   readonly #handshake: Promise<void>;
-  /** The callbacks of `#waitUntil`, which run after each event of the socket. */
-  readonly #waiters = new Set<() => void>();
-  readonly #responses = new Map<number, Message | undefined>();
+  /** The callbacks of `#waitUntil`, by the id of their request. The others have a symbol, and run after each event. */
+  readonly #requestWaiters = new Map<unknown, (response?: Message) => void>();
+  readonly #eventWaiters = new Map<unknown, () => void>();
+  readonly #permits = new Semaphore(MAX_CONCURRENT_REQUESTS);
   readonly #notifications: { params: unknown; length: number }[] = [];
   #unreadLength = 0;
   #nextId = 0;
   #failure?: Error;
+  /** When bytes last arrived. */
+  #readTime = performance.now();
+  #hasPartialMessage = false;
+  /** The total time between the first and the last bytes of messages. */
+  #transferMs = 0;
+  #probeTimeoutMs = MIN_PROBE_TIMEOUT_MS;
+  #probe: Promise<void> | undefined;
+  #retryAfterMs = 0;
+  /** Whether the client itself has closed it. */
+  #isAbandoned = false;
   #authentication?: { keyCount: number; completion: Promise<void> };
 
-  constructor(url: string, options: ConnectionOptions) {
+  constructor(url: string, options: ConnectionOptions, backoff: ConnectBackoff) {
     this.url = redactUrl(url);
     this.#options = options;
-    this.#socket = new Socket(url);
+    this.#host = new URL(url).hostname.replace(/^\[|\]$/g, "");
+    this.#socket = openSocket(url, options.secureContext, {
+      handleBytes: (byteCount) => {
+        const now = performance.now();
+        if (this.#hasPartialMessage)
+          this.#transferMs += Math.min(now - this.#readTime, byteCount / MIN_BYTES_PER_MS);
+        [this.#readTime, this.#hasPartialMessage] = [now, true];
+      },
+      handleRefusal: (status, retryAfterMs) => {
+        this.#retryAfterMs = retryAfterMs;
+        this.close(new GatewayError(`the connection to ${this.url} failed: HTTP status ${status}`));
+      },
+    });
     this.#socket.onopen = () => {
       this.#wakeWaiters();
     };
@@ -108,14 +113,22 @@ export class Connection {
         this.close(new GatewayError(`${this.url} sent a malformed message`, { cause }));
       }
     };
-    this.#socket.onerror = this.#socket.onclose = () => {
+    this.#socket.onerror = this.#socket.onclose = (event: Event) => {
       // A browser does not disclose the HTTP status of a refused handshake.
       const hint = "location" in globalThis ? `, or its allowed_origins lacks ${location.origin}` : "";
-      this.close(new GatewayError(`the connection to ${this.url} failed${hint}`));
+      const cause = "message" in event ? `: ${String(event.message)}` : "";
+      this.close(new GatewayError(`the connection to ${this.url} failed${cause}${hint}`));
     };
     this.#handshake = this.#closeOnFailure(this.#checkChain());
-    // The connection may be closed before any call awaits the handshake.
-    this.#handshake.catch(() => undefined);
+    this.#handshake.then(
+      () => {
+        backoff.recordSuccess();
+      },
+      (error: unknown) => {
+        if (error instanceof GatewayError && !this.#isAbandoned)
+          backoff.recordFailure(error, this.#retryAfterMs);
+      },
+    );
   }
 
   get isClosed(): boolean {
@@ -123,18 +136,20 @@ export class Connection {
   }
 
   /** Fails every call with `failure`. */
-  close(failure: Error = new GatewayError(`the connection to ${this.url} is closed`)): void {
+  close(failure?: Error): void {
     if (this.#failure) return;
-    this.#failure = failure;
+    this.#isAbandoned = !failure;
+    this.#failure = failure ?? new GatewayError(`the connection to ${this.url} is closed`);
     // The `close` of the package `ws` would wait 30 s for a frozen gateway, and keep the process alive.
     if (this.#socket.terminate) this.#socket.terminate();
     else this.#socket.close();
+    for (const waiter of this.#requestWaiters.values()) waiter();
     this.#wakeWaiters();
   }
 
   /** `onSend` runs before the request can reach the gateway. */
   async callMethod<T>(method: string, params: object, onSend?: () => void): Promise<Response<T>> {
-    await this.#handshake;
+    await this.#waitUntilUsable();
     const keyCount = this.#options.accessKeys.length;
     if (keyCount > (this.#authentication?.keyCount ?? 0)) this.#startAuthentication();
     const authentication = this.#authentication;
@@ -160,14 +175,37 @@ export class Connection {
     return notification.params;
   }
 
+  async #waitUntilUsable(): Promise<void> {
+    await this.#handshake;
+    const hasWaiters = this.#requestWaiters.size + this.#eventWaiters.size > 0;
+    if (!hasWaiters && performance.now() - this.#readTime >= IDLE_MS) this.#probe ??= this.#exchangeProbe();
+    if (this.#probe) await this.#probe;
+  }
+
+  async #exchangeProbe(): Promise<void> {
+    try {
+      await this.#exchangeMessages(
+        "getSlot",
+        { commitment: "confirmed", minContextSlot: 0 },
+        this.#probeTimeoutMs,
+      );
+    } catch (cause) {
+      throw new IdleConnectionError(`the idle connection to ${this.url} failed`, { cause });
+    } finally {
+      this.#probe = undefined;
+    }
+  }
+
   async #checkChain(): Promise<void> {
     const { chainId, requestTimeoutMs } = this.#options;
+    const startTime = performance.now();
     await this.#waitUntil(
       "the handshake",
       requestTimeoutMs,
-      () => this.#socket.readyState === Socket.OPEN || undefined,
+      () => this.#socket.readyState === this.#socket.OPEN || undefined,
     );
     const { value } = await this.#sendRequest<GenesisInfo | null>("getGenesis", {});
+    this.#probeTimeoutMs = Math.min(MIN_PROBE_TIMEOUT_MS + performance.now() - startTime, requestTimeoutMs);
     if (value?.chainId !== chainId) {
       throw new GatewayError(`${this.url} serves chain ${String(value?.chainId)}, expected ${chainId}`);
     }
@@ -184,10 +222,10 @@ export class Connection {
   }
 
   /** Returns the checked claims for a token. */
-  async fetchChallenge(): Promise<Challenge> {
-    await this.#handshake;
+  async fetchChallenge(): Promise<TokenClaims> {
+    await this.#waitUntilUsable();
     const { chainId } = this.#options;
-    const { aud, exp } = (await this.#sendRequest<Challenge>("getChallenge", {})).value;
+    const { aud, exp } = (await this.#sendRequest<TokenClaims>("getChallenge", {})).value;
     // A gateway could otherwise obtain a token for another chain, or for a time when it is no longer trusted.
     const maxTime = Math.floor(Date.now() / 1000) + MAX_TOKEN_SECONDS;
     if (aud !== chainId || !(exp <= maxTime)) {
@@ -195,20 +233,14 @@ export class Connection {
         `the challenge has aud ${aud} and exp ${exp}, expected ${chainId} and at most ${maxTime}`,
       );
     }
-    return { aud, exp };
+    return { aud, exp, host: this.#host };
   }
 
   /** Fails unless every key signs, because a gateway would hide a missing key's records from a successful answer. */
   async #presentTokens(): Promise<void> {
     const { accessKeys, requestTimeoutMs, outcomeTimeoutMs } = this.#options;
-    const { aud, exp } = await this.fetchChallenge();
-    const signing = Promise.all(
-      accessKeys.map(async (accessKey) => {
-        const { unusedToken } = accessKey;
-        accessKey.unusedToken = undefined;
-        return unusedToken ?? signWithAnySigner(accessKey, { aud, exp });
-      }),
-    );
+    const claims = await this.fetchChallenge();
+    const signing = Promise.all(accessKeys.map((accessKey) => accessKey.signToken(claims)));
     let isSettled: true | undefined;
     const recordSettlement = () => {
       isSettled = true;
@@ -242,28 +274,33 @@ export class Connection {
   }
 
   async #sendRequest<T>(method: string, params: object): Promise<Response<T>> {
-    if (this.#failure) throw this.#failure;
-    const id = this.#nextId++;
-    this.#responses.set(id, undefined);
+    const permit = this.#permits.acquirePermit();
     try {
-      this.#socket.send(JSON.stringify({ jsonrpc: "2.0", id, method, params }));
-      const { result, error } = await this.#waitUntil(method, this.#options.requestTimeoutMs, () =>
-        this.#responses.get(id),
-      );
+      if (permit) await permit;
+      const { result, error } = await this.#exchangeMessages(method, params, this.#options.requestTimeoutMs);
       if (error) throw new RpcError(error);
       if (!Number.isSafeInteger(result?.context?.slot))
         throw new GatewayError(`${this.url} sent a result without a context`);
       return result as Response<T>;
     } finally {
-      this.#responses.delete(id);
+      this.#permits.releasePermit();
     }
+  }
+
+  #exchangeMessages(method: string, params: object, timeoutMs: number): Promise<Message> {
+    if (this.#failure) return Promise.reject(this.#failure);
+    const id = this.#nextId++;
+    this.#socket.send(JSON.stringify({ jsonrpc: "2.0", id, method, params }));
+    return this.#waitUntil(method, timeoutMs, (response) => response, id);
   }
 
   #handleMessage(text: string): void {
     if (this.#failure) return;
+    [this.#readTime, this.#hasPartialMessage] = [performance.now(), false];
     const message = JSON.parse(text) as Message;
-    if (message.id !== undefined && this.#responses.has(message.id)) {
-      this.#responses.set(message.id, message);
+    const waiter = this.#requestWaiters.get(message.id);
+    if (waiter) {
+      waiter(message);
     } else if (message.method === "termination" && message.params) {
       const error = new RpcError(message.params.error);
       // A new connection has new tokens.
@@ -277,24 +314,45 @@ export class Connection {
   }
 
   #wakeWaiters(): void {
-    for (const waiter of this.#waiters) waiter();
+    for (const waiter of this.#eventWaiters.values()) waiter();
   }
 
-  /** Waits for `poll` to return a value. A timeout closes the connection, because the gateway may be frozen. */
-  #waitUntil<T>(description: string, timeoutMs: number, poll: () => T | undefined): Promise<T> {
+  /**
+   * Waits for `poll` to return a value. With `requestId`, it gets the response. The time in which a message is arriving
+   * does not count. A timeout closes the connection, because the gateway may be frozen.
+   */
+  #waitUntil<T>(
+    description: string,
+    timeoutMs: number,
+    poll: (response?: Message) => T | undefined,
+    requestId?: number,
+  ): Promise<T> {
+    const [startTime, startTransferMs] = [performance.now(), this.#transferMs];
+    const [waiters, key] =
+      requestId === undefined ? [this.#eventWaiters, Symbol()] : [this.#requestWaiters, requestId];
     return new Promise((resolve, reject) => {
-      const timer = setTimeout(() => {
-        this.close(new GatewayError(`${description} timed out after ${timeoutMs} ms on ${this.url}`));
-      }, timeoutMs);
-      const waiter = () => {
-        const value = poll();
+      const checkDeadline = () => {
+        const limitMs = Math.min(
+          timeoutMs + this.#transferMs - startTransferMs,
+          MAX_TIMEOUT_FACTOR * timeoutMs,
+        );
+        const remainingMs = startTime + limitMs - performance.now();
+        if (remainingMs > 0) timer = setTimeout(checkDeadline, Math.min(remainingMs, timeoutMs));
+        else
+          this.close(
+            new GatewayTimeoutError(`${description} timed out after ${timeoutMs} ms on ${this.url}`),
+          );
+      };
+      let timer = setTimeout(checkDeadline, timeoutMs);
+      const waiter = (response?: Message) => {
+        const value = poll(response);
         if (value !== undefined) resolve(value);
         else if (this.#failure) reject(this.#failure);
         else return;
         clearTimeout(timer);
-        this.#waiters.delete(waiter);
+        waiters.delete(key);
       };
-      this.#waiters.add(waiter);
+      waiters.set(key, waiter);
       waiter();
     });
   }

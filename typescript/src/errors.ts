@@ -18,6 +18,12 @@ export class GatewayError extends MesaError {
   override readonly isRetryable = true;
 }
 
+/** @internal */
+export class GatewayTimeoutError extends GatewayError {}
+
+/** @internal An idle connection has answered no probe, and no request was sent on it. */
+export class IdleConnectionError extends GatewayError {}
+
 export interface ErrorObject {
   code: number;
   message: string;

@@ -1,5 +1,6 @@
+import type { ConnectBackoff } from "./backoff.js";
 import { Connection, type ConnectionOptions } from "./connection.js";
-import { MesaError, RpcError } from "./errors.js";
+import { IdleConnectionError, MesaError, RpcError } from "./errors.js";
 
 const FIRST_DELAY_MS = 25;
 const MAX_DELAY_MS = 1000;
@@ -12,6 +13,8 @@ export class Gateways {
 
   constructor(
     private readonly urls: readonly string[],
+    /** One per URL. */
+    private readonly backoffs: readonly ConnectBackoff[],
     private readonly options: ConnectionOptions,
   ) {}
 
@@ -25,9 +28,11 @@ export class Gateways {
     const deadline = performance.now() + timeoutMs;
     let index = this.#index;
     for (let attemptCount = 1; ; attemptCount++) {
-      const connection = this.#getConnection(index);
       try {
-        const result = await attempt(connection);
+        const result = await attempt(this.#getConnection(index)).catch((error: unknown) => {
+          if (error instanceof IdleConnectionError) return attempt(this.#getConnection(index));
+          throw error;
+        });
         this.#index = index;
         return result;
       } catch (error) {
@@ -49,7 +54,9 @@ export class Gateways {
     const url = this.urls[index] as string;
     let connection = this.#connections.get(url);
     if (!connection || connection.isClosed) {
-      connection = new Connection(url, this.options);
+      const backoff = this.backoffs[index] as ConnectBackoff;
+      backoff.startAttempt();
+      connection = new Connection(url, this.options, backoff);
       this.#connections.set(url, connection);
     }
     return connection;

@@ -19,3 +19,4 @@ export type { Outcome } from "./submission.js";
 export { subscribeToAccounts, type AccountsUpdate } from "./subscription.js";
 export type { SignedTransaction } from "./transactions.js";
 export { Wallet, type Payment, type PaymentOptions } from "./wallet.js";
+export type { TlsOptions } from "./socket.js";

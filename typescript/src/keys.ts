@@ -80,22 +80,24 @@ function verifyToken(publicKey: string, token: string): boolean {
   );
 }
 
+export interface TokenClaims {
+  aud: string;
+  exp: number;
+  /** The name or IP address that the client has dialed, so that this gateway cannot use the token on another. */
+  host: string;
+}
+
 /** Returns the JSON Web Token of `docs/access.md`. */
-async function signToken(key: Signer, wallet: number, aud: string, exp: number): Promise<string> {
-  const message = [{ alg: "EdDSA" }, { iss: key.publicKey, wallet, aud, exp }]
+async function signToken(key: Signer, wallet: number, claims: TokenClaims): Promise<string> {
+  const message = [{ alg: "EdDSA" }, { iss: key.publicKey, wallet, ...claims }]
     .map((part) => base64urlnopad.encode(utf8ToBytes(JSON.stringify(part))))
     .join(".");
   return `${message}.${base64urlnopad.encode(await key.signMessage(utf8ToBytes(message)))}`;
 }
 
 /** Like `signToken`, but fails unless the signature is valid for `key.publicKey`. */
-export async function signVerifiedToken(
-  key: Signer,
-  wallet: number,
-  aud: string,
-  exp: number,
-): Promise<string> {
-  const token = await signToken(key, wallet, aud, exp);
+export async function signVerifiedToken(key: Signer, wallet: number, claims: TokenClaims): Promise<string> {
+  const token = await signToken(key, wallet, claims);
   if (!verifyToken(key.publicKey, token))
     throw new InputError(`signMessage returned no valid signature of key ${key.publicKey}`);
   return token;

@@ -236,7 +236,7 @@ test("an unanswered token request is repeated, and ends when the client closes",
   );
 });
 
-test("known_issue_new_signer_evicts_the_one_that_is_signing", async (context) => {
+test("a signer that a 17th one evicts while it signs is kept", async (context) => {
   const cluster = await startCluster(context);
   const [key, client] = [await cluster.readKey("bob"), await cluster.connect(cluster.urls)];
   let isLocked = false;
@@ -267,5 +267,5 @@ test("known_issue_new_signer_evicts_the_one_that_is_signing", async (context) =>
   assert.ok(await opening);
   isLocked = true;
   client.addAccessKey(await cluster.readKey("carol"), 3);
-  await assert.rejects(client.getWallet(2), /the signer is locked/, "the bug is gone");
+  assert.equal((await client.getWallet(2)).id, 2);
 });

@@ -6,7 +6,7 @@ import { WebSocket, WebSocketServer } from "ws";
 export interface Request {
   id: number;
   method: string;
-  params: { transactions?: string[] };
+  params: { transactions?: string[]; limit?: number };
 }
 
 export interface Reply {

@@ -25,6 +25,7 @@ from .orders import LocalOrders
 from .signers import Signer
 from .submission import Outcome, Resolution, TransactionState, is_applied
 from .subscription import Subscription
+from .tls import TlsOptions
 from .tracker import TransactionTracker
 from .transactions import SignedTransaction, TransactionBody, generate_salt
 from .wallet import Wallet
@@ -52,6 +53,7 @@ __all__ = [
     "SignerError",
     "SigningKey",
     "Subscription",
+    "TlsOptions",
     "TransactionBody",
     "TransactionState",
     "TransactionTracker",

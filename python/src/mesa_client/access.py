@@ -41,9 +41,13 @@ class Transport(Protocol):
 
 
 class Authenticator:
-    """What one socket has presented on `chain_id`. `keys` maps public keys to keys, and may grow."""
+    """What one socket has presented on `chain_id`. `keys` maps public keys to keys, and may grow.
 
-    def __init__(self, chain_id: str, keys: Mapping[str, SigningKey]) -> None:
+    The tokens name `host`, which the client has dialed, so that node cannot use them on another.
+    """
+
+    def __init__(self, chain_id: str, keys: Mapping[str, SigningKey], host: str) -> None:
+        self._host = host
         self._chain_id = chain_id
         self._keys = keys
         self._lock = asyncio.Lock()
@@ -100,6 +104,8 @@ class Authenticator:
 
     async def _present_tokens(self, transport: Transport, refused_round: int | None) -> None:
         """Presents the keys that are new, or all if the tokens of `refused_round` are still the latest."""
+        if refused_round != self._round and self._presented_count == len(self._keys):
+            return
         async with self._lock:
             if is_renewal := refused_round == self._round:
                 self._presented_count = 0
@@ -116,7 +122,7 @@ class Authenticator:
                     raise InvalidResponseError(
                         f"the challenge's exp is {challenge.exp}, expected at most {max_time}"
                     )
-                tokens = [key.sign_token(challenge.aud, challenge.exp) for key in keys]
+                tokens = [key.sign_token(challenge.aud, challenge.exp, self._host) for key in keys]
                 await transport("authenticate", {"tokens": tokens}, Response[None])
                 self._presented_count += len(keys)
             self._round += is_renewal

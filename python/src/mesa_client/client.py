@@ -111,7 +111,10 @@ class Client:
     async def connect(
         cls, addresses: str | Sequence[str] = "127.0.0.1:8900", options: ClientOptions | None = None
     ) -> Self:
-        """Connects to the first of `addresses` that answers and serves the chain of `options.chain_id`."""
+        """Connects to the first of `addresses` that answers and serves the chain of `options.chain_id`.
+
+        It retries for `options.retry_timeout` while a node is busy.
+        """
         return await cls._connect_endpoints(Endpoints(split_addresses(addresses), options or ClientOptions()))
 
     @classmethod
@@ -132,9 +135,20 @@ class Client:
                 raise InvalidProofError(f"no proven validator set has the trusted hash {trusted_set}")
             return verifier
 
+        deadline = time.monotonic() + endpoints.options.retry_timeout
         try:
-            chain = endpoints.chain = endpoints.chain or await endpoints.select_chain(sockets)
-            index, verifier = await endpoints.retry_attempt(connect_endpoint, 0)
+            while True:
+                endpoints.has_busy_node = False
+                try:
+                    chain = endpoints.chain = endpoints.chain or await endpoints.select_chain(sockets)
+                    index, verifier = await endpoints.retry_attempt(connect_endpoint, 0)
+                    break
+                except MesaError:
+                    if not endpoints.has_busy_node or time.monotonic() >= deadline:
+                        raise
+                while sockets:
+                    sockets.popitem()[1].abort()
+                await endpoints.wait_for_retry(deadline)
         except BaseException:
             endpoints.close()
             raise
@@ -313,7 +327,7 @@ class Client:
         attempt = self._build_attempt(
             params, lambda connection, params: self._call_checked(connection, method, params, result_type)
         )
-        return (await self.endpoints.retry_attempt(attempt, self.endpoints.options.retry_timeout))[1]
+        return (await self.endpoints.retry_read(attempt))[1]
 
     async def _read(self, method: str, result_type: type[T], options: ReadOptions, **params: Any) -> T:
         return await self.call_method(method, _add_options(params, options), result_type)
@@ -440,7 +454,7 @@ class Client:
                 response.context, None if isinstance(status, models.Pending | models.Unknown) else status
             )
 
-        return (await self.endpoints.retry_attempt(attempt, self.endpoints.options.retry_timeout))[1]
+        return (await self.endpoints.retry_read(attempt))[1]
 
     async def get_block(
         self, height: int | None = None, **options: Unpack[ReadOptions]

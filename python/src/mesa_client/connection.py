@@ -2,23 +2,27 @@
 
 import asyncio
 import contextlib
+import email.utils
 import functools
 import itertools
 import json
 import re
+import ssl
 import time
 from collections.abc import Iterator, Mapping
-from typing import Any, Self, TypeVar, get_args
+from http import HTTPStatus
+from typing import Any, Self, TypeVar, cast, get_args
 
 import msgspec
-from websockets.asyncio.client import ClientConnection, connect
-from websockets.exceptions import InvalidURI, WebSocketException
+from websockets.asyncio.client import connect
+from websockets.exceptions import InvalidStatus, InvalidURI, WebSocketException
 from websockets.uri import parse_uri
 
 from .access import Authenticator
 from .chain_selection import SelectedChain
 from .errors import InvalidResponseError, MesaError, RpcError, TransportError
 from .models import ErrorObject, Event, GenesisInfo, Response
+from .transfer_meter import MeteredConnection
 
 T = TypeVar("T")
 _MAX_REQUEST_BYTES = 1 << 20
@@ -37,6 +41,8 @@ _PROBE_INTERVAL_SECONDS = 0.1
 _MIN_PROBE_TIMEOUT_SECONDS = 0.15
 """A probe's timeout is this plus the duration of the handshake, which is at least two round trips."""
 _MAX_PROBE_TIMEOUT_SECONDS = 1
+_IDLE_SECONDS = 2
+"""After this long without a call, a probe precedes the next, because a router may have dropped the socket."""
 _EVENT_TYPES = {event_type.__struct_config__.tag for event_type in get_args(Event)}
 
 
@@ -96,6 +102,20 @@ def redact_address(address: str) -> str:
     return scheme + host + (rest if rest in ("", "/") else "/...")
 
 
+def has_tls_scheme(address: str) -> bool:
+    return address.startswith(("https://", "wss://"))
+
+
+def _find_retry_after(error: InvalidStatus) -> float | None:
+    """Returns the seconds to wait if the response says that the server is busy."""
+    for value in error.response.headers.get_all("Retry-After"):
+        if value.isdecimal():
+            return float(value)
+        if date := email.utils.parsedate_tz(value):
+            return max(0, email.utils.mktime_tz(date) - time.time())
+    return 0 if error.response.status_code == HTTPStatus.TOO_MANY_REQUESTS else None
+
+
 @contextlib.contextmanager
 def convert_transport_errors(address: str) -> Iterator[None]:
     """Raises `TransportError` for a socket failure or a timeout."""
@@ -106,7 +126,10 @@ def convert_transport_errors(address: str) -> Iterator[None]:
         raise TransportError(f"connection to {redact_address(address)} failed: {error.msg}") from None
     except (OSError, WebSocketException) as error:
         cause = str(error) or "timeout"
-        raise TransportError(f"connection to {redact_address(address)} failed: {cause}") from error
+        failure = TransportError(f"connection to {redact_address(address)} failed: {cause}")
+        if isinstance(error, InvalidStatus):
+            failure.retry_after = _find_retry_after(error)
+        raise failure from error
 
 
 class Socket:
@@ -116,26 +139,37 @@ class Socket:
     is_stale: bool
     """Whether the node was stale when it sent `genesis`."""
 
-    def __init__(self, address: str, websocket: ClientConnection, handshake_seconds: float) -> None:
+    def __init__(
+        self, address: str, host: str, websocket: MeteredConnection, handshake_seconds: float
+    ) -> None:
+        self.host = host
         self.address = redact_address(address)
         self.handshake_seconds = handshake_seconds
-        self.authenticator = Authenticator("", {})
-        self._websocket = websocket
+        self.authenticator = Authenticator("", {}, host)
+        self.websocket = websocket
 
     @classmethod
-    async def open(cls, address: str, chain: SelectedChain | None, timeout: float) -> Self:
+    async def open(
+        cls,
+        address: str,
+        chain: SelectedChain | None,
+        timeout: float,
+        tls_context: ssl.SSLContext | None = None,
+    ) -> Self:
         """Connects to `host:port`, which may have the prefix `http://`, `https://`, `ws://` or `wss://`."""
         scheme, _, location = address.rpartition("://")
         url = f"{scheme.replace('http', 'ws') or 'ws'}://{location}"
         start_time = time.monotonic()
         with convert_transport_errors(address):
             try:
-                parse_uri(url)
+                host = parse_uri(url).host
             except ValueError:
                 # Its text has the apparent port, which may be a password.
                 raise InvalidURI("", "the URL is malformed") from None
             websocket = await connect(
                 url,
+                create_connection=MeteredConnection,
+                ssl=(tls_context or True) if has_tls_scheme(url) else None,
                 compression=None,
                 max_size=_MAX_RESPONSE_BYTES,
                 open_timeout=timeout,
@@ -144,7 +178,7 @@ class Socket:
                 proxy=None,
                 happy_eyeballs_delay=_NEXT_ADDRESS_SECONDS,
             )
-        socket = cls(address, websocket, time.monotonic() - start_time)
+        socket = cls(address, host, cast(MeteredConnection, websocket), time.monotonic() - start_time)
         try:
             response = await socket.call_exclusively("getGenesis", {}, Response[GenesisInfo], timeout)
             socket.genesis, socket.is_stale = response.value, response.stale is not None
@@ -166,13 +200,13 @@ class Socket:
                 f"the {method} request has {len(request)} bytes, expected at most {_MAX_REQUEST_BYTES}"
             )
         with convert_transport_errors(self.address):
-            await self._websocket.send(request, text=True)
+            await self.websocket.send(request, text=True)
 
-    async def receive_message(self, timeout: float | None) -> Message:
+    async def receive_message(self) -> Message:
         """Returns the next message. An error that belongs to no call is raised."""
         with convert_transport_errors(self.address):
-            async with asyncio.timeout(timeout):
-                message = decode_json(await self._websocket.recv(decode=False), Message)
+            message = decode_json(await self.websocket.recv(decode=False), Message)
+        self.websocket.has_partial_message = False
         if message.method == "termination":
             termination = decode_json(message.params, Termination)
             if termination.subscription is None:
@@ -186,11 +220,13 @@ class Socket:
     ) -> T:
         """Calls a method while nothing else uses the socket."""
         await self.send_request(0, method, params)
-        return (await self.receive_message(timeout)).decode_result(result_type)
+        with convert_transport_errors(self.address):
+            async with self.websocket.limit_wait(timeout):
+                return (await self.receive_message()).decode_result(result_type)
 
     def abort(self) -> None:
         """Closes the socket without waiting for the validator."""
-        self._websocket.transport.abort()
+        self.websocket.transport.abort()
 
 
 class Connection:
@@ -205,11 +241,11 @@ class Connection:
         self._probe_timeout = min(
             _MIN_PROBE_TIMEOUT_SECONDS + socket.handshake_seconds, _MAX_PROBE_TIMEOUT_SECONDS
         )
-        self._open_time = self._receive_time = time.monotonic()
+        self._open_time = time.monotonic()
         self.is_retired = False
         """Whether later calls should reconnect, so that a load balancer can select another validator."""
-        # When the probe was sent, if nothing has arrived since.
-        self._probe_time: float | None = None
+        # When the latest probe was sent.
+        self._probe_time = 0.0
         self._probe_task: asyncio.Task[None] | None = None
         self._reader = asyncio.create_task(self._route_responses())
 
@@ -217,20 +253,35 @@ class Connection:
     def is_open(self) -> bool:
         return self._failure is None
 
+    @property
+    def is_idle(self) -> bool:
+        return not self._calls and time.monotonic() - self._socket.websocket.read_time >= _IDLE_SECONDS
+
     def retire(self) -> None:
         self.is_retired = time.monotonic() - self._open_time >= _MIN_CONNECTION_SECONDS
 
     def poll_liveness(self) -> float:
         """Probes a silent validator. Returns the seconds until the next poll, or 0 after a timeout."""
-        now = time.monotonic()
-        if self._probe_time is None:
-            if (delay := self._receive_time + _PROBE_INTERVAL_SECONDS - now) > 0:
+        now, read_time = time.monotonic(), self._socket.websocket.read_time
+        if self._probe_time <= read_time:
+            if (delay := read_time + _PROBE_INTERVAL_SECONDS - now) > 0:
                 return delay
             self._probe_time, self._probe_task = now, asyncio.create_task(self._send_probe())
         return max(0, min(self._probe_time + self._probe_timeout - now, _PROBE_INTERVAL_SECONDS))
 
+    async def exchange_probe(self) -> bool:
+        """Returns whether the validator answers a probe in time."""
+        response = self._calls[0] = asyncio.get_running_loop().create_future()
+        try:
+            self._probe_time = time.monotonic()
+            await self._send_probe()
+            await asyncio.wait([response], timeout=self._probe_timeout)
+            return response.done() and self.is_open
+        finally:
+            del self._calls[0]
+
     async def _send_probe(self) -> None:
-        # No call has id 0, so the response is discarded. The reader reports a failed socket.
+        # No other call has id 0. The reader reports a failed socket.
         with contextlib.suppress(TransportError):
             await self._socket.send_request(0, "getSlot", {"commitment": "confirmed"})
 
@@ -248,7 +299,7 @@ class Connection:
         self._calls[request_id] = response
         try:
             with convert_transport_errors(self._socket.address):
-                async with asyncio.timeout(self._timeout + extra_timeout):
+                async with self._socket.websocket.limit_wait(self._timeout + extra_timeout):
                     if self.is_open:
                         await self._socket.send_request(request_id, method, params)
                     message = await response if self.is_open else None
@@ -265,7 +316,9 @@ class Connection:
 
     def close_when_idle(self) -> None:
         """Closes the connection once no call has used it for the interval between probes."""
-        if self.is_open and (self._calls or time.monotonic() - self._receive_time < _PROBE_INTERVAL_SECONDS):
+        if self.is_open and (
+            self._calls or time.monotonic() - self._socket.websocket.read_time < _PROBE_INTERVAL_SECONDS
+        ):
             asyncio.get_running_loop().call_later(_CLOSE_TIMEOUT_SECONDS, self.close_when_idle)
         else:
             self.close()
@@ -282,8 +335,7 @@ class Connection:
     async def _route_responses(self) -> None:
         try:
             while True:
-                message = await self._socket.receive_message(None)
-                self._receive_time, self._probe_time = time.monotonic(), None
+                message = await self._socket.receive_message()
                 if (response := self._calls.get(message.id)) and not response.done():
                     response.set_result(message)
         except MesaError as error:

@@ -42,6 +42,8 @@ class TransportError(MesaError):
     """A connection failed or timed out."""
 
     is_retryable = True
+    retry_after: float | None = None
+    """The seconds to wait, if the node or its proxy has refused the connection because it is busy."""
 
 
 class InvalidResponseError(MesaError):

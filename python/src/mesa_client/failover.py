@@ -3,14 +3,16 @@
 import asyncio
 import contextlib
 import functools
+import ssl
 import time
 from collections.abc import Callable, Coroutine, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from .access import Authenticator
+from .backoff import ConnectBackoff
 from .chain_selection import SelectedChain, find_majority, list_candidates
-from .connection import Connection, Socket, convert_transport_errors, redact_address
+from .connection import Connection, Socket, convert_transport_errors, has_tls_scheme, redact_address
 from .errors import (
     AmbiguousChainError,
     ChainEndedError,
@@ -23,6 +25,7 @@ from .item_limit import ItemLimit
 from .keys import SigningKey
 from .models import Context, Response, Status
 from .prober import Prober
+from .tls import TlsOptions
 
 T = TypeVar("T")
 Attempt = Callable[[int], Coroutine[Any, Any, T]]
@@ -39,6 +42,8 @@ _CONNECT_HEDGE_SECONDS = 0.3
 """How long a connection attempt runs before the next validator is tried too."""
 _CHAIN_SELECTION_SECONDS = 3
 """How long after the first node the others may report their chains."""
+_MAX_CONCURRENT_READS = 1024
+"""Further reads wait, and their timeouts start later."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -49,7 +54,8 @@ class ClientOptions:
     """With `None`, the chain of over half of the listed nodes, or else of all that are not definitely down,
     is trusted. Without a majority, a node that times out causes `AmbiguousChainError`."""
     request_timeout: float = 8
-    """The longest wait for a validator's response. A read adds the excess of 96 slots over 5 s."""
+    """The longest wait for a validator's response. A read adds the excess of 96 slots over 5 s.
+    The download of a large message does not count."""
     retry_timeout: float = 15
     """How long a call is retried. Each validator is tried at least once."""
     outcome_timeout: float = 120
@@ -71,6 +77,8 @@ class ClientOptions:
     reply is at least this late. With `None`, it measures nothing and keeps the order of the list."""
     trusts_node: bool = False
     """Whether a private node's answer replaces a proof that it shows only to participants."""
+    tls: TlsOptions | None = None
+    """The certificates for `https://` and `wss://` addresses. The default trusts the system's authorities."""
 
 
 def split_addresses(addresses: str | Sequence[str]) -> Sequence[str]:
@@ -82,9 +90,18 @@ def _describe_node(socket: Socket) -> str:
     return f"{socket.address} serves {socket.genesis.chain_id}{state}"
 
 
-def _is_timeout_or_overload(error: MesaError) -> bool:
-    is_overloaded = isinstance(error, RpcError) and error.name == "overloaded"
-    return is_overloaded or isinstance(error.__cause__, TimeoutError)
+def _is_busy(error: MesaError) -> bool:
+    if isinstance(error, TransportError):
+        return error.retry_after is not None
+    return isinstance(error, RpcError) and error.name == "overloaded"
+
+
+def _create_tls_context(addresses: Sequence[str], tls: TlsOptions | None) -> ssl.SSLContext | None:
+    if tls and (plain := next((item for item in addresses if not has_tls_scheme(item)), None)):
+        raise ValueError(
+            f"tls is set, but an address is {redact_address(plain)}, expected https:// or wss://"
+        )
+    return (tls or TlsOptions()).create_context() if any(map(has_tls_scheme, addresses)) else None
 
 
 def _rank_error(error: MesaError) -> tuple[bool, ...]:
@@ -116,7 +133,13 @@ class Endpoints:
         self.active_index = 0
         self.addresses = addresses
         self._connections: dict[int, Connection] = {}
-        self._locks = [asyncio.Lock() for _ in addresses]
+        self._connect_tasks: dict[int, asyncio.Task[Connection]] = {}
+        self._backoffs = [ConnectBackoff() for _ in addresses]
+        self._tls_context = _create_tls_context(addresses, options.tls)
+        self.has_busy_node = False
+        """Whether a node has refused a connection because it is busy."""
+        self._read_permits = asyncio.Semaphore(_MAX_CONCURRENT_READS)
+        self._read_success_time = 0.0
         self.is_closed = False
         self.prober = Prober(
             len(addresses), options.hedge_delay, self.get_connection, lambda: self.active_index
@@ -130,12 +153,19 @@ class Endpoints:
         """Connects to the validator at `index`, which must serve `chain` if that is set."""
         if self.is_closed:
             raise RuntimeError("the client is closed")
+        backoff, timeout = self._backoffs[index], self.options.request_timeout
+        self.has_busy_node |= backoff.is_busy
+        backoff.check_delay()
         try:
-            socket = await Socket.open(self.addresses[index], self.chain, self.options.request_timeout)
-        except ChainEndedError as error:
-            self.reported_end = error
+            socket = await Socket.open(self.addresses[index], self.chain, timeout, self._tls_context)
+        except MesaError as error:
+            backoff.record_result(error)
+            self.has_busy_node |= _is_busy(error)
+            if isinstance(error, ChainEndedError):
+                self.reported_end = error
             raise
-        socket.authenticator = Authenticator(socket.genesis.chain_id, self.access_keys)
+        backoff.record_result(None)
+        socket.authenticator = Authenticator(socket.genesis.chain_id, self.access_keys, socket.host)
         return socket
 
     async def select_chain(self, sockets: dict[int, Socket]) -> SelectedChain:
@@ -148,7 +178,7 @@ class Endpoints:
                 sockets[index] = await self.open_socket(index)
             except MesaError as error:
                 errors.append(error)
-                if _is_timeout_or_overload(error):
+                if _is_busy(error) or isinstance(error.__cause__, TimeoutError):
                     return
             unanswered_indexes.remove(index)
 
@@ -207,13 +237,38 @@ class Endpoints:
 
     async def get_connection(self, index: int) -> Connection:
         """Returns the shared connection to the validator at `index`, connecting if needed."""
-        if connection := self._find_connection(index):
-            return connection
-        with convert_transport_errors(self.addresses[index]):
-            async with asyncio.timeout(self.options.request_timeout), self._locks[index]:
-                if connection := self._find_connection(index):
-                    return connection
-                return self.add_connection(index, await self.open_socket(index))
+        task = self._connect_tasks.get(index)
+        if task is None or task.done():
+            if (connection := self._find_connection(index)) and not connection.is_idle:
+                return connection
+            # A lock would admit only one waiter per iteration of the event loop.
+            task = self._connect_tasks[index] = asyncio.create_task(self._connect_endpoint(index))
+            # Every caller may be cancelled.
+            task.add_done_callback(lambda task: task.cancelled() or task.exception())
+        await asyncio.wait([task])
+        if task.cancelled():
+            raise TransportError("the client is closed")
+        return task.result()
+
+    async def _connect_endpoint(self, index: int) -> Connection:
+        """Replaces the connection unless it answers a probe."""
+        connection = self._find_connection(index)
+        try:
+            with convert_transport_errors(self.addresses[index]):
+                async with asyncio.timeout(self.options.request_timeout):
+                    if connection and await connection.exchange_probe():
+                        return connection
+                    return self.add_connection(index, await self.open_socket(index))
+        except TransportError:
+            # The node may only be slow.
+            if connection and connection.is_open:
+                return connection
+            raise
+
+    async def wait_for_retry(self, deadline: float) -> None:
+        """Pauses after every node has failed, until one may be tried again or until `deadline`."""
+        delay = min(deadline - time.monotonic(), *(backoff.get_delay() for backoff in self._backoffs))
+        await asyncio.sleep(max(RETRY_DELAY_SECONDS, delay))
 
     def get_count(self) -> int:
         return len(self.addresses)
@@ -376,15 +431,25 @@ class Endpoints:
                 ):
                     raise
             first_index = None
-            await asyncio.sleep(RETRY_DELAY_SECONDS)
+            await self.wait_for_retry(deadline)
+
+    async def retry_read(self, attempt: Attempt[T]) -> tuple[int, T]:
+        """Like `retry_attempt`, within the limit of concurrent reads. `attempt` must not call it."""
+        start_time = time.monotonic()
+        async with self._read_permits:
+            # The wait for a permit counts only during an outage.
+            deadline = max(start_time, self._read_success_time) + self.options.retry_timeout
+            result = await self.retry_attempt(attempt, deadline - time.monotonic())
+            self._read_success_time = time.monotonic()
+            return result
 
     async def retry_verified_attempt(self, attempt: Attempt[T]) -> tuple[int, T]:
-        """Like `retry_attempt` for an `attempt` that verifies its result.
+        """Like `retry_read` for an `attempt` that verifies its result.
 
         An error that denies the result has no proof, so it is raised only if no other node supplies one.
         """
         try:
-            return await self.retry_attempt(attempt, self.options.retry_timeout)
+            return await self.retry_read(attempt)
         except (RpcError, LookupError, ValueError) as error:
             has_asked_all = isinstance(error, RpcError) and (error.is_retryable or error.is_unsupported)
             if not has_asked_all and (answer := await self._find_answer(attempt, lambda _: True)):
@@ -420,7 +485,7 @@ class Endpoints:
                 is_final = all(not error.is_retryable or error.is_permanent for error in errors)
             if is_final or time.monotonic() >= deadline:
                 raise max(gaps or errors, key=_rank_error)
-            await asyncio.sleep(RETRY_DELAY_SECONDS)
+            await self.wait_for_retry(deadline)
 
     async def retry_until_complete(self, attempt: Attempt[T], is_complete: Callable[[T], bool]) -> T:
         """Like `retry_verified_attempt` for a result that can lack a part whose absence has no proof.
@@ -457,4 +522,6 @@ class Endpoints:
     def close(self) -> None:
         self.is_closed = True
         self.prober.close()
+        for task in self._connect_tasks.values():
+            task.cancel()
         self.close_connections()

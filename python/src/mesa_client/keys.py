@@ -87,9 +87,14 @@ class SigningKey:
         """Implements `Signer`."""
         return [crypto_sign(message, self._secret_key)[:64] for message in messages]
 
-    def sign_token(self, chain_id: str, expiry_time: int) -> str:
-        """Returns the JSON Web Token with which private nodes show what this key may see."""
+    def sign_token(self, chain_id: str, expiry_time: int, host: str | None = None) -> str:
+        """Returns the JSON Web Token with which private nodes show what this key may see.
+
+        With `host`, only the node with that name or IP address accepts it.
+        """
         claims = {"iss": self.public_key, "wallet": self.wallet, "aud": chain_id, "exp": expiry_time}
+        if host is not None:
+            claims["host"] = host
         parts = [_encode_token_part(json.dumps(part).encode()) for part in ({"alg": "EdDSA"}, claims)]
         signature = crypto_sign(b".".join(parts), self._secret_key)[:64]
         return b".".join([*parts, _encode_token_part(signature)]).decode()

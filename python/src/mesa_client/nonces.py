@@ -23,6 +23,7 @@ class _LiveTransaction:
     """The signed object, and the time that replaces `storage_deadline` while a caller has a reference."""
     submission_count: int = 0
     is_cancelled: bool = False
+    is_unsent: bool = False
 
     def is_expected(self, now: float) -> bool:
         """Whether it is unsent, and its caller may still submit it."""
@@ -58,7 +59,7 @@ class NonceTracker:
     ) -> _LiveTransaction:
         """Keeps its nonce from being assigned. Pass the timeouts for one that was just signed."""
         deadline = None if storage_timeout is None else self._read_clock() + storage_timeout
-        live = _LiveTransaction(transaction.expiry_slot, deadline)
+        live = _LiveTransaction(transaction.expiry_slot, deadline, is_unsent=deadline is not None)
         if retention_timeout:
             live.retention = weakref.ref(transaction), self._read_clock() + retention_timeout
         if transaction.nonce < self.first_unconsumed:
@@ -75,7 +76,7 @@ class NonceTracker:
             is_new or live.storage_deadline is not None
         )
         live.submission_count += 1
-        live.is_cancelled, live.storage_deadline = False, None
+        live.is_cancelled, live.is_unsent, live.storage_deadline = False, False, None
         return was_sent
 
     def finish_submissions(self, endings: Iterable[tuple[SignedTransaction, Outcome | None]]) -> None:
@@ -102,6 +103,26 @@ class NonceTracker:
         """Forbids every `noop` below its nonce until it has expired, because that could release it."""
         live = self.register_transaction(transaction)
         live.is_cancelled, live.storage_deadline = True, None
+
+    def record_unsent(self, transactions: Iterable[SignedTransaction]) -> None:
+        """Records that their first submission has ended before it sent anything."""
+        for transaction in transactions:
+            if live := self._live.get(transaction.nonce, {}).get(transaction.id):
+                live.is_unsent = not live.submission_count
+
+    def discard_unsent(self, transactions: Iterable[SignedTransaction]) -> list[int]:
+        """Frees and returns the nonces of those that were never sent. No caller may have received them."""
+        nonces = []
+        for transaction in transactions:
+            if (live := self._live.get(transaction.nonce, {}).get(transaction.id)) and live.is_unsent:
+                self._remove_transaction(transaction.nonce, transaction.id)
+                nonces.append(transaction.nonce)
+        self._observe_chain_nonce(self.first_unconsumed)
+        return nonces
+
+    def is_free(self, nonce: int) -> bool:
+        """Whether `nonce` is unconsumed, and no live transaction has it."""
+        return nonce >= self.first_unconsumed and nonce not in self._live
 
     def abandon_nonce(self, nonce: int) -> None:
         """Records that no unsent transaction with `nonce` will be submitted."""

@@ -36,15 +36,21 @@ class SigningQueue:
         # The size and the duration of the latest slow batch.
         self._slow_count, self._slow_seconds = 1, 0.0
 
+    @property
+    def is_signing(self) -> bool:
+        return bool(self._requests)
+
     async def sign_together(
         self,
         instructions: list[Instruction],
         sign_batch: Callable[[list[Instruction]], Awaitable[list[SignedTransaction]]],
         assign_nonces: Callable[[list[SignedTransaction]], None],
+        discard_transactions: Callable[[list[SignedTransaction]], None],
     ) -> list[SignedTransaction]:
         """Passes `instructions` to this or another caller's `sign_batch`, and returns their transactions.
 
-        `assign_nonces` gets them first, unless this call is cancelled while they are signed.
+        `assign_nonces` gets them first, unless this call is cancelled while they are signed. If it is
+        cancelled later, `discard_transactions` gets them instead of the caller.
         """
         request, max_count = _Request(instructions), _MAX_COMBINED_COUNT
         self._requests[request] = None
@@ -73,6 +79,10 @@ class SigningQueue:
                             item.result = error
                     for item in batch:
                         self._requests.pop(item, None)
+        except asyncio.CancelledError:
+            if isinstance(request.result, list):
+                discard_transactions(request.result)
+            raise
         finally:
             self._requests.pop(request, None)
         if isinstance(request.result, Exception):

@@ -1,6 +1,5 @@
 """Sends batches of transactions, and derives their states from the answers."""
 
-import asyncio
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
@@ -132,6 +131,7 @@ class Submission:
         self._archive_indexes: set[int] = set()
         # The attempts that may still follow a refusal without `RETRY_DELAY_SECONDS`.
         self._immediate_failover_count = min(_MAX_IMMEDIATE_FAILOVER_COUNT, endpoints.get_count() - 1)
+        self.has_sent = False
         self.endpoint_index = -1
         """The node that answered the latest attempt."""
 
@@ -190,7 +190,7 @@ class Submission:
                 self._immediate_failover_count -= 1
                 await self._endpoints.prober.wait_for_other_target(self.endpoint_index, RETRY_DELAY_SECONDS)
             else:
-                await asyncio.sleep(RETRY_DELAY_SECONDS)
+                await self._endpoints.wait_for_retry(self._deadline)
         return gaps
 
     async def _race_batch(self, batch: Batch) -> tuple[int, list[TransactionStatus]]:
@@ -199,7 +199,7 @@ class Submission:
         async def attempt(endpoint_index: int) -> Response[list[TransactionStatus]]:
             nonlocal send_count
             connection = await self._endpoints.get_connection(endpoint_index)
-            send_count += 1
+            send_count, self.has_sent = send_count + 1, True
             return await self._send_batch(connection, list(batch))
 
         self._endpoints.prober.record_submission()

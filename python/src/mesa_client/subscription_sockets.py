@@ -60,7 +60,7 @@ class _SharedSocket:
     async def _route_messages(self) -> None:
         try:
             while True:
-                message = await self.socket.receive_message(None)
+                message = await self.socket.receive_message()
                 # The id of a request is the number of its subscription.
                 number = decode_json(message.params, _Header).subscription if message.params else message.id
                 if channel := self.channels.get(number):
@@ -126,7 +126,7 @@ class Channel:
     async def _receive_message(self, timeout: float) -> Message | None:
         try:
             with convert_transport_errors(self._shared.socket.address):
-                async with asyncio.timeout(timeout):
+                async with self._shared.socket.websocket.limit_wait(timeout):
                     message = await self.messages.get()
             if isinstance(message, MesaError):
                 raise message

@@ -37,6 +37,7 @@ class TransactionTracker:
         initial_state: TransactionState = "pending" if may_be_sent else "signed"
         self.states: list[TransactionState] = [initial_state] * len(transactions)
         self._commitment: Commitment = "confirmed"
+        self._may_be_sent = may_be_sent
 
     def list_outcomes(self) -> list[Outcome]:
         """Returns the states that are outcomes."""
@@ -82,8 +83,11 @@ class TransactionTracker:
                     with contextlib.suppress(MesaError):
                         await wallet._fill_gaps(submission.endpoint_index, gaps)
         finally:
+            self._may_be_sent |= submission.has_sent
             if wallet:
                 wallet._nonces.finish_submissions((transaction, None) for transaction in own.values())
+                if not self._may_be_sent:
+                    wallet._nonces.record_unsent(own.values())
         return self.list_outcomes()
 
     async def _update_wallet(

@@ -104,6 +104,8 @@ class Wallet:
         self._signing_queue = SigningQueue(client.endpoints.options.transaction_lifetime)
         self._gap_lock = asyncio.Lock()
         """Held while `noop`s are signed for a gap, which every waiting submission reports."""
+        self._discarded_nonces: set[int] = set()
+        self._discard_task: asyncio.Task[None] | None = None
 
     @classmethod
     async def open(cls, client: Client, key: Signer) -> Self:
@@ -121,7 +123,7 @@ class Wallet:
         other = copy.copy(self)
         other._uses_trade_nonces, other._nonces = is_trade, NonceTracker(info.get_nonce(is_trade))
         other._signing_queue = SigningQueue(self.client.endpoints.options.transaction_lifetime)
-        other._gap_lock = asyncio.Lock()
+        other._gap_lock, other._discarded_nonces, other._discard_task = asyncio.Lock(), set(), None
         return other
 
     async def _open_other_sequence(self, nonces: Iterable[int]) -> Self | None:
@@ -224,7 +226,12 @@ class Wallet:
         self, instructions: Iterable[Instruction], commitment: Commitment = "finalized"
     ) -> list[Outcome]:
         """Sends each instruction as a transaction of its own. One may fail while the others apply."""
-        return await self.submit_transactions(await self.sign_instructions(instructions), commitment)
+        transactions = await self.sign_instructions(instructions)
+        try:
+            return await self.submit_transactions(transactions, commitment)
+        except asyncio.CancelledError:
+            self._discard_transactions(transactions)
+            raise
 
     async def sign_instructions(self, instructions: Iterable[Instruction]) -> list[SignedTransaction]:
         """Signs with consecutive nonces and the required fee. Store the result if it must survive a crash."""
@@ -232,7 +239,10 @@ class Wallet:
         await self._check_exit_funds(instructions, await self._estimate_expiry_slot())
         start_time = time.monotonic()
         return await self._signing_queue.sign_together(
-            instructions, lambda batch: self._sign_batch(batch, start_time), self._assign_nonces
+            instructions,
+            lambda batch: self._sign_batch(batch, start_time),
+            self._assign_nonces,
+            self._discard_transactions,
         )
 
     async def _sign_batch(
@@ -246,6 +256,34 @@ class Wallet:
         timeouts = min(_MAX_STORAGE_SECONDS, lifetime / 3), max(0, lifetime - _GAP_REPAIR_SECONDS)
         for transaction in transactions:
             self._nonces.register_transaction(transaction, *timeouts)
+
+    def _discard_transactions(self, transactions: list[SignedTransaction]) -> None:
+        """Frees the nonces of a cancelled call's unsent transactions."""
+        self._discarded_nonces.update(self._nonces.discard_unsent(transactions))
+        if self._discarded_nonces and (self._discard_task is None or self._discard_task.done()):
+            self._discard_task = asyncio.create_task(self._fill_discarded_nonces())
+
+    async def _fill_discarded_nonces(self) -> None:
+        """Sends `noop`s for those below other transactions. A node reports a gap only after seconds."""
+
+        def list_gaps() -> list[int]:
+            self._discarded_nonces = set(filter(self._nonces.is_free, self._discarded_nonces))
+            nonces = sorted(nonce for nonce in self._discarded_nonces if nonce < self._nonces.next_nonce)
+            return self._nonces.select_consumable(nonces[:MAX_BATCH_TRANSACTIONS])
+
+        endpoints = self.client.endpoints
+        # After a failure, such as a closed client, the node's report still fills the gap.
+        with contextlib.suppress(MesaError, RuntimeError, ValueError):
+            while self._discarded_nonces:
+                # Calls with one deadline are cancelled together, and then leave no gap.
+                await asyncio.sleep(_GAP_POLL_SECONDS)
+                if gaps := list_gaps():
+                    await self._send_noops(endpoints.get_submission_index(), list_gaps)
+                    self._discarded_nonces.difference_update(gaps)
+                elif not self._signing_queue.is_signing:
+                    # A batch that is being signed may have later nonces.
+                    break
+        self._discarded_nonces.clear()
 
     async def _check_exit_funds(self, instructions: Sequence[Instruction], expiry_slot: int) -> None:
         """Before a fee increase, records whether an exit needs the current fee, which can go unpaid."""
@@ -515,14 +553,17 @@ class Wallet:
             return
         if self._nonces.find_cancelled_nonce() is not None:
             await self._refresh_nonce()
-        # Only that validator holds the transactions that wait.
-        connection = await self.client.endpoints.get_connection(endpoint_index)
-        if self._gap_lock.locked():
-            return
-        async with self._gap_lock:
-            noops = await self._sign_noops(
-                lambda: itertools.islice(self._nonces.iter_gaps(min(missing_nonces)), MAX_BATCH_TRANSACTIONS)
+        if not self._gap_lock.locked():
+            # Only that validator holds the transactions that wait.
+            await self._send_noops(
+                endpoint_index,
+                lambda: itertools.islice(self._nonces.iter_gaps(min(missing_nonces)), MAX_BATCH_TRANSACTIONS),
             )
+
+    async def _send_noops(self, endpoint_index: int, iter_nonces: Callable[[], Iterable[int]]) -> None:
+        async with self._gap_lock:
+            connection = await self.client.endpoints.get_connection(endpoint_index)
+            noops = await self._sign_noops(iter_nonces)
         if not noops:
             return
         was_sent = [self._nonces.start_submission(transaction) for transaction in noops]
