@@ -60,8 +60,7 @@ impl<'a> ChainPins<'a> {
     /// Connects to the chain of `options`, or else to the pinned one, and pins the chain that it uses.
     pub async fn connect_client(&self, options: ClientOptions) -> anyhow::Result<Client> {
         let pinned_ids = Vec::from_iter(self.pins.iter().filter_map(|(_, pin)| *pin));
-        let connect =
-            |chain_id| Client::connect(self.addresses, ClientOptions { chain_id, ..options.clone() });
+        let connect = |chain_id| Client::connect(self.addresses, ClientOptions { chain_id, ..options });
         if options.chain_id.is_some() || pinned_ids.is_empty() {
             return Ok(self.pin_chain(connect(options.chain_id).await?, true));
         }
@@ -96,7 +95,7 @@ impl<'a> ChainPins<'a> {
     /// Whether every listed node is on this machine and serves `chain_id`, as after a cluster is created again.
     async fn is_development_network(&self, chain_id: ChainId, options: &ClientOptions) -> bool {
         let serves_chain = async |address: &String| {
-            let result = Client::connect(&[address], options.clone()).await;
+            let result = Client::connect(&[address], *options).await;
             result.is_ok_and(|client| client.get_genesis().chain_id == chain_id)
         };
         self.addresses.iter().all(|address| parse_loopback_port(address).is_some())
