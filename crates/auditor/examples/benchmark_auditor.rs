@@ -41,6 +41,7 @@ fn draft_transaction(wallet: u32, nonce: u64, writes: Vec<(u8, u32)>, instructio
         writes,
         reads: Vec::new(),
         instruction,
+        envelope: None,
     }
 }
 

@@ -6,19 +6,21 @@ use std::io::{self, BufReader, Read, Write};
 use std::path::Path;
 use std::sync::{Arc, OnceLock, mpsc};
 
+use parking_lot::Mutex;
+
 use crate::block::{BlockChecker, CheckedBlock};
 use crate::commitment::Commitment;
 use crate::completion::{AppliedBlock, PendingBlock};
 use crate::fault::Fault;
 use crate::genesis::GenesisValidators;
-use crate::invariants::{Summaries, Violation};
+use crate::invariants::{History, Summaries, Violation};
 use crate::receipts::Receipts;
 use crate::records::Global;
 use crate::segments::{StateUpdate, SubtreeRoots};
 use crate::signatures::Verifier;
 use crate::snapshot::{self, SnapshotError};
 use crate::state::{Settings, State, StateChanges, TableChanges};
-use crate::transaction::Instruction;
+
 use crate::{Hash, hash_parts, programs};
 
 /// The last executed block. It is also the header of a snapshot (specification section 7).
@@ -93,7 +95,7 @@ impl BlockResult {
     }
 
     /// Yields each table that the block wrote, without allocating: wallets, accounts, assets, holds, markets,
-    /// policies, trade sequences, and then the seats and the orders of each market.
+    /// policies, trade sequences, the extension tables, and then the seats and the orders of each market.
     pub fn iter_changes(&self) -> impl Iterator<Item = TableChanges<'_>> {
         self.changes.iter_tables()
     }
@@ -120,7 +122,9 @@ impl BlockResult {
 pub enum ExecuteError {
     #[error("block has parent_id {}, expected {}", hex::encode(.actual), hex::encode(.expected))]
     WrongParent { expected: Hash, actual: Hash },
-    #[error("the block has an approve_change instruction, which cannot be executed without the genesis")]
+    #[error(
+        "the block has an approve_change or approve_capacity instruction, which cannot be executed without the genesis"
+    )]
     MissingGenesis,
     #[error(transparent)]
     Violation(Violation),
@@ -144,6 +148,7 @@ pub struct Auditor {
     pub(crate) state: State,
     commitment: Arc<Commitment>,
     summaries: Summaries,
+    history: Arc<Mutex<History>>,
     /// One entry per block that is not finalized, oldest first.
     undo_log: VecDeque<Undo>,
     fault: Option<Fault>,
@@ -153,13 +158,14 @@ impl Auditor {
     /// Loads a snapshot with the checks of [`verify_snapshot`](crate::verify_snapshot). Its block counts as finalized.
     pub fn load_snapshot(reader: impl Read) -> Result<Self, SnapshotError> {
         let (head, state, commitment) = snapshot::load_state(reader)?;
-        let summaries = Summaries::from_state(&state);
+        let (summaries, history) = (Summaries::from_state(&state), History::from_state(&state));
         Ok(Self {
             head_id: head.block_id,
             head: Arc::new(head.into()),
             state,
             commitment: commitment.into(),
             summaries,
+            history: Arc::new(history.into()),
             undo_log: VecDeque::new(),
             fault: None,
         })
@@ -170,7 +176,7 @@ impl Auditor {
         Self::load_snapshot(BufReader::new(File::open(path)?))
     }
 
-    /// Supplies what `approve_change` needs and a snapshot lacks. Without it, a block with that instruction is refused.
+    /// Supplies what `approve_change` and `approve_capacity` need and a snapshot lacks. Without it, a block with either is refused.
     pub fn set_genesis(&mut self, genesis: &GenesisValidators) {
         self.state.genesis = Some(genesis.clone().into());
     }
@@ -213,13 +219,13 @@ impl Auditor {
         }
         let mut transactions = block.entries.iter().filter_map(|entry| entry.transaction.as_ref());
         if self.state.genesis.is_none()
-            && transactions
-                .any(|transaction| matches!(transaction.instruction, Instruction::ApproveChange(_)))
+            && transactions.any(|transaction| transaction.instruction.is_approval())
         {
             return Err(ExecuteError::MissingGenesis);
         }
         let receipts = programs::run_block(&mut self.state, block, self.fault);
         let parent = self.get_head();
+        self.history.lock().start_block(self.undo_log.len());
         (self.head_id, self.head) = (block.block_id, Arc::default());
         let applied = AppliedBlock {
             block: block.clone(),
@@ -227,6 +233,7 @@ impl Auditor {
             global: self.state.global,
             parent,
             commitment: self.commitment.clone(),
+            history: self.history.clone(),
             head: self.head.clone(),
             fault: self.fault,
         };
@@ -240,6 +247,7 @@ impl Auditor {
         self.state.revert_changes(changes);
         self.commitment.update_tables(&self.state, changes);
         self.summaries.update_tables(&self.state, &changes.minor);
+        self.history.lock().revert_block();
     }
 
     /// Returns how many entries of the undo log belong to `block_id` and its ancestors.

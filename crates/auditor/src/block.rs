@@ -30,6 +30,12 @@ const ATOMIC_BATCH_FEE_UNITS: usize = 1;
 const PAYMENTS_PER_FEE_UNIT: usize = 8;
 const APPROVE_CHANGE_COST: u64 = 20_000;
 const APPROVE_CHANGE_FEE_UNITS: usize = 50;
+const PAYMENT_ID_COST: u64 = 100;
+const SEQUENCE_OPENING_COST: u64 = 4000;
+const LOG_RESIZE_COST: u64 = 2000;
+const LOG_PAGE_COST: u64 = 400;
+const PAGES_PER_FEE_UNIT: usize = 4;
+const ATTACHMENT_BYTES_PER_FEE_UNIT: usize = 256;
 
 /// Why a block is invalid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -116,7 +122,17 @@ impl Entry {
         let (extra_cost, extra_fee_units) =
             transaction.as_ref().map_or((0, 0), |transaction| match transaction.instruction {
                 Instruction::OpenAccount { .. } => (OPEN_ACCOUNT_COST, 0),
-                Instruction::ApproveChange(_) => (APPROVE_CHANGE_COST, APPROVE_CHANGE_FEE_UNITS),
+                Instruction::ApproveChange(_) | Instruction::ApproveCapacity(_) => {
+                    (APPROVE_CHANGE_COST, APPROVE_CHANGE_FEE_UNITS)
+                }
+                Instruction::CancelPayments | Instruction::ImportPayments { .. } => {
+                    (0, transaction.get_payments().len() / PAYMENTS_PER_FEE_UNIT)
+                }
+                Instruction::ReservePaymentLog { max_step, .. }
+                | Instruction::ReleasePaymentLog { max_step, .. } => (
+                    LOG_RESIZE_COST + LOG_PAGE_COST * u64::from(max_step),
+                    usize::from(max_step) / PAGES_PER_FEE_UNIT,
+                ),
                 Instruction::FreezeWallet { .. } => (FREEZE_WALLET_COST, FREEZE_WALLET_FEE_UNITS),
                 Instruction::TransferBatch { ref payments, .. } => {
                     (0, payments.len() / PAYMENTS_PER_FEE_UNIT)
@@ -125,17 +141,21 @@ impl Entry {
                 _ if transaction.is_fill_or_kill() => (FILL_OR_KILL_COST, 0),
                 _ => (0, 0),
             });
+        let (envelope_cost, envelope_fee_units) =
+            transaction.as_ref().map_or((0, 0), compute_envelope_charges);
         let discard_cost =
             transaction.as_ref().filter(|_| rules.has_discard_cost).map_or(0, compute_discard_cost);
         let cosigner_count = transaction.as_ref().map_or(0, |transaction| transaction.cosigners.len());
         Self {
-            fee_units: (1 + bytes.len() / 1024 + cosigner_count / 4 + extra_fee_units) as u8,
+            fee_units: (1 + bytes.len() / 1024 + cosigner_count / 4 + extra_fee_units + envelope_fee_units)
+                as u8,
             transaction,
             id: ZERO,
             has_valid_signatures: false,
             static_cost: bytes.len() as u64
                 + (1 + cosigner_count as u64) * SIGNATURE_COST
                 + extra_cost
+                + envelope_cost
                 + discard_cost,
         }
     }
@@ -164,6 +184,18 @@ impl Entry {
     }
 }
 
+/// Returns the cost and the fee units of the temporary sequence, the payment ids and the attachment.
+#[inline]
+fn compute_envelope_charges(transaction: &Transaction) -> (u64, usize) {
+    let Some(envelope) = &transaction.envelope else { return (0, 0) };
+    let is_opening = envelope.sequence.is_some() && transaction.nonce == 0;
+    let attachment_length = envelope.attachment.map_or(0, |attachment| usize::from(attachment.length));
+    (
+        PAYMENT_ID_COST * envelope.payments.len() as u64 + SEQUENCE_OPENING_COST * u64::from(is_opening),
+        usize::from(is_opening) + attachment_length / ATTACHMENT_BYTES_PER_FEE_UNIT,
+    )
+}
+
 /// Returns the discard cost, which is part of an entry's cost from version 6.
 fn compute_discard_cost(transaction: &Transaction) -> u64 {
     use Instruction::{AtomicBatch, PlaceExpiringOrder, PlaceOrder, ReplaceQuotes};
@@ -188,10 +220,12 @@ pub struct CheckedBlock {
     pub entry_count: usize,
     /// The entries that static costs alone do not put beyond the block's cost limit.
     pub(crate) entries: Arc<Vec<Entry>>,
-    /// `Entry::list_likely_records` of each entry. This and the next list spare the later stages a pass over `entries`.
+    /// `Entry::list_likely_records` of each entry. This and the next lists spare the later stages a pass over `entries`.
     pub(crate) likely_records: Arc<[[u32; 4]]>,
     /// The indexes of the well-formed entries whose instruction is not `transfer`.
     pub(crate) non_transfer_indexes: Arc<[usize]>,
+    /// The indexes of the well-formed entries that have a payment id, or that resize a payment log.
+    pub(crate) payment_log_indexes: Arc<[usize]>,
     has_only_valid_signatures: bool,
 }
 
@@ -203,17 +237,29 @@ impl CheckedBlock {
 
     fn with_entries(self, entries: Vec<Entry>) -> Self {
         let (mut non_transfer_indexes, mut has_only_valid_signatures) = (Vec::new(), true);
+        let mut payment_log_indexes = Vec::new();
         let likely_records = Arc::from_iter(entries.iter().enumerate().map(|(index, entry)| {
             if let Some(transaction) = &entry.transaction {
                 has_only_valid_signatures &= entry.has_valid_signatures;
                 if !matches!(transaction.instruction, Instruction::Transfer(_)) {
                     non_transfer_indexes.push(index);
                 }
+                if transaction.uses_payment_log() {
+                    payment_log_indexes.push(index);
+                }
             }
             entry.list_likely_records()
         }));
         let (entries, non_transfer_indexes) = (entries.into(), non_transfer_indexes.into());
-        Self { entries, likely_records, non_transfer_indexes, has_only_valid_signatures, ..self }
+        let payment_log_indexes = payment_log_indexes.into();
+        Self {
+            entries,
+            likely_records,
+            non_transfer_indexes,
+            payment_log_indexes,
+            has_only_valid_signatures,
+            ..self
+        }
     }
 }
 
@@ -358,6 +404,7 @@ impl BlockChecker {
                 entries: Arc::default(),
                 likely_records: Arc::default(),
                 non_transfer_indexes: Arc::default(),
+                payment_log_indexes: Arc::default(),
                 has_only_valid_signatures: true,
             },
             entry_bytes,

@@ -5,6 +5,7 @@ use parking_lot::Mutex;
 
 use crate::column::Column;
 use crate::compact::{CompactColumn, Compactable};
+use crate::extensions::{EXTENSION_TABLES, ExtensionTrees};
 use crate::merkle::{
     DEPTH, Tree, build_column, get_group_length, hash_groups, hash_records, replace_with_parents,
 };
@@ -16,6 +17,8 @@ use crate::{Hash, ZERO, hash_parts};
 
 /// `commit(table)` of the specification.
 pub type Commit = [u8; 36];
+
+pub const EMPTY_COMMIT: Commit = [0; 36];
 
 pub fn encode_commit(length: usize, root: Hash) -> Commit {
     let mut commit = [0; 36];
@@ -32,6 +35,7 @@ pub fn hash_market(market: &Market, seats: Commit, orders: Commit) -> Hash {
 pub fn hash_state(
     global: &Global,
     [wallets, accounts, mut assets, mut holds, mut markets, policies, trade_sequences]: [Commit; 7],
+    extensions: [Commit; 6],
     governance_hashes: Option<[Hash; 2]>,
 ) -> Hash {
     let extend_root = |commit: &mut Commit, prefix: &[u8], suffix: &[u8]| {
@@ -43,6 +47,9 @@ pub fn hash_state(
     }
     if policies[..4] != [0; 4] {
         extend_root(&mut markets, b"mesa-policies", &policies);
+    }
+    if extensions != [EMPTY_COMMIT; 6] {
+        extend_root(&mut holds, b"mesa-extensions", extensions.as_flattened());
     }
     if trade_sequences[..4] != [0; 4] {
         extend_root(&mut holds, b"mesa-trade-sequences", &trade_sequences);
@@ -67,7 +74,7 @@ pub struct TableTree {
 }
 
 impl TableTree {
-    fn from_table<T: Record>(records: &[T]) -> Self {
+    pub fn from_table<T: Record>(records: &[T]) -> Self {
         Self::from_records(records, T::MAX_COUNT)
     }
 
@@ -123,7 +130,7 @@ impl TableTree {
         self.tree.update_leaves(&self.leaves, &groups);
     }
 
-    fn update_records<T: Pod>(&mut self, records: &[T], changed_indexes: &[u32]) {
+    pub fn update_records<T: Pod>(&mut self, records: &[T], changed_indexes: &[u32]) {
         self.length = records.len();
         if is_leaf::<T>() {
             return self.tree.update_leaves(bytemuck::cast_slice(records), changed_indexes);
@@ -170,6 +177,7 @@ pub struct MinorTrees {
     trade_sequences: TableTree,
     assets: TableTree,
     holds: TableTree,
+    extensions: ExtensionTrees,
     books: Vec<BookTrees>,
     market_leaves: Vec<Hash>,
     markets: TableTree,
@@ -184,6 +192,7 @@ impl MinorTrees {
         self.trade_sequences.update_records(&state.trade_sequences, &changes.trade_sequences.indexes);
         self.assets.update_records(&state.assets, &changes.assets.indexes);
         self.holds.update_records(&state.holds, &changes.holds.indexes);
+        self.extensions.update_tables(&state.extensions, &changes.extensions);
         self.books.truncate(state.books.len());
         self.books.extend(state.books[self.books.len()..].iter().map(BookTrees::from_book));
         self.market_leaves.resize(state.books.len(), ZERO);
@@ -221,6 +230,7 @@ impl Commitment {
             trade_sequences: TableTree::from_table(&state.trade_sequences),
             assets: TableTree::from_table(&state.assets),
             holds: TableTree::from_table(&state.holds),
+            extensions: ExtensionTrees::from_tables(&state.extensions),
             markets: TableTree::from_records(&market_leaves, Market::MAX_COUNT),
             books,
             market_leaves,
@@ -248,6 +258,10 @@ impl Commitment {
         visit(Table::Holds, &minor.holds);
         visit(Table::Policies, &minor.policies);
         visit(Table::TradeSequences, &minor.trade_sequences);
+        EXTENSION_TABLES
+            .into_iter()
+            .zip(minor.extensions.list_trees())
+            .for_each(|(table, tree)| visit(table, tree));
         for market in markets {
             visit(Table::Seats(market), &minor.books[market as usize].seats);
             visit(Table::Orders(market), &minor.books[market as usize].orders);
@@ -265,6 +279,11 @@ impl Commitment {
             &minor.policies,
             &minor.trade_sequences,
         ];
-        hash_state(global, tables.map(TableTree::get_commit), minor.governance_hashes)
+        hash_state(
+            global,
+            tables.map(TableTree::get_commit),
+            minor.extensions.list_commits(),
+            minor.governance_hashes,
+        )
     }
 }

@@ -10,7 +10,9 @@ use crate::auditor::{BlockResult, Head};
 use crate::block::CheckedBlock;
 use crate::commitment::Commitment;
 use crate::fault::Fault;
-use crate::invariants::{Execution, StateExcerpt, Summaries, Verdict, Violation, merge_verdicts};
+use crate::invariants::{
+    Execution, ExpectedLogs, History, StateExcerpt, Summaries, Verdict, Violation, merge_verdicts,
+};
 use crate::receipts::Receipts;
 use crate::records::Global;
 use crate::segments::SubtreeRoots;
@@ -47,6 +49,8 @@ pub(crate) struct AppliedBlock {
     pub parent: Head,
     /// At the parent. No other block uses it until `head` is set.
     pub commitment: Arc<Commitment>,
+    /// Like `commitment`.
+    pub history: Arc<Mutex<History>>,
     pub head: Arc<OnceLock<Head>>,
     pub fault: Option<Fault>,
 }
@@ -68,7 +72,8 @@ impl PendingBlock {
         summaries: &mut Summaries,
     ) -> (Self, StateChanges) {
         let completion = Arc::new(Completion { applied, outputs: Mutex::default() });
-        let AppliedBlock { ref block, ref receipts, ref commitment, fault, .. } = completion.applied;
+        let AppliedBlock { ref block, ref receipts, ref commitment, ref history, fault, .. } =
+            completion.applied;
         // The first task that needs one of these computes it.
         let account_writes = LazyLock::new(|| state.accounts.list_writes());
         let accounts = LazyLock::new(|| Arc::new(state.accounts.collect_changes(&account_writes)));
@@ -85,13 +90,16 @@ impl PendingBlock {
                 |completion| completion.applied.commitment.accounts.lock().finish_update(groups)
             });
             completion.start_task(scope, || {
-                let mut excerpt = StateExcerpt::new(state, block, receipts);
+                let filter = &mut history.lock().acceptance_filter;
+                let mut excerpt = StateExcerpt::new(state, filter, block, receipts);
                 let StateChanges { wallets, accounts, minor } = get_changes();
-                excerpt.add_policies(state, &wallets.before);
+                excerpt.add_policies(state, filter, &wallets.before, &accounts.after);
+                let payment_logs = ExpectedLogs::new(&state.extensions, &minor.extensions, block, receipts);
                 move |completion| {
-                    let AppliedBlock { block, receipts, .. } = &completion.applied;
+                    let AppliedBlock { block, receipts, history, .. } = &completion.applied;
                     let execution = Execution { state: &excerpt, changes: &minor, block, receipts, fault };
-                    let verdict = execution.check_payments(&wallets, &accounts);
+                    let verdict =
+                        execution.check_payments(&wallets, &accounts, payment_logs, &mut history.lock());
                     completion.outputs.lock().payment_verdict = Some(verdict);
                 }
             });

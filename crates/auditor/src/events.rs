@@ -3,7 +3,7 @@
 
 use crate::Hash;
 use crate::cursor::Cursor;
-use crate::records::Hold;
+use crate::records::{Deadline, Hold, MAX_TABLE_LENGTH, ShortHash};
 
 const ORDER_BYTES: usize = 33;
 
@@ -28,7 +28,8 @@ pub struct OrderEvent {
     pub quantity: u64,
 }
 
-/// One event of a receipt.
+/// One event of a receipt. Tags 22 and 23 decode as `HoldPlaced` and `HoldChanged` of a timed hold. The hold of an event
+/// never has `has_terms` set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Event {
     Fee(Posting),
@@ -53,6 +54,16 @@ pub enum Event {
     InstructionStarted { index: u8 },
     HoldChanged(Hold),
     MarketStatusSet { market: u32, is_cancel_only: bool },
+    AcceptanceRequested { from: u32, to: u32, hold_id: u64, terms_hash: ShortHash },
+    HoldRejected { from: u32, to: u32, hold_id: u64, reason: [u8; 4] },
+    AcceptanceSet { wallet: u32, requires_acceptance: bool },
+    GuardiansChanged { wallet: u32, guardian: u32, is_added: bool },
+    PaymentRecorded { wallet: u32, index: u64, payment_id: ShortHash, terms_hash: ShortHash, code: u16 },
+    PaymentRepeated { wallet: u32, index: u64, height: u64, code: u16 },
+    PaymentLogResized { wallet: u32, page_count: u32, first_index: u64, deposit: u64 },
+    CapacitySet { number: u32 },
+    RegistrarSet { wallet: u32, is_registrar: bool },
+    OpeningRestricted { is_opening_restricted: bool },
 }
 
 #[inline(always)]
@@ -75,6 +86,63 @@ fn read_order(cursor: &mut Cursor) -> Option<OrderEvent> {
 }
 
 #[inline(always)]
+fn read_hold(cursor: &mut Cursor, is_timed: bool) -> Option<Hold> {
+    let (from, to) = (cursor.read_u32()?, cursor.read_u32()?);
+    let (hold_id, amount, value) = (cursor.read_u64()?, cursor.read_u64()?, cursor.read_u64()?);
+    ((from.max(to) as usize) < MAX_TABLE_LENGTH)
+        .then(|| Hold::new(from, to, hold_id, amount, Deadline { is_timed, value }))
+}
+
+/// Reads the events from tag 24 on. It takes the cursor by value, so that the caller's stays in registers.
+#[inline(never)]
+fn read_extension_event(tag: u8, mut cursor: Cursor<'_>) -> Option<(Event, Cursor<'_>)> {
+    let event = match tag {
+        24 => Event::AcceptanceRequested {
+            from: cursor.read_u32()?,
+            to: cursor.read_u32()?,
+            hold_id: cursor.read_u64()?,
+            terms_hash: cursor.read_array()?,
+        },
+        25 => Event::HoldRejected {
+            from: cursor.read_u32()?,
+            to: cursor.read_u32()?,
+            hold_id: cursor.read_u64()?,
+            reason: cursor.read_array()?,
+        },
+        26 => Event::AcceptanceSet { wallet: cursor.read_u32()?, requires_acceptance: cursor.read_bool()? },
+        27 => Event::GuardiansChanged {
+            wallet: cursor.read_u32()?,
+            guardian: cursor.read_u32()?,
+            is_added: cursor.read_bool()?,
+        },
+        28 => Event::PaymentRecorded {
+            wallet: cursor.read_u32()?,
+            index: cursor.read_u64()?,
+            payment_id: cursor.read_array()?,
+            terms_hash: cursor.read_array()?,
+            code: cursor.read_u16()?,
+        },
+        29 => Event::PaymentRepeated {
+            wallet: cursor.read_u32()?,
+            index: cursor.read_u64()?,
+            height: cursor.read_u64()?,
+            code: cursor.read_u16()?,
+        },
+        30 => Event::PaymentLogResized {
+            wallet: cursor.read_u32()?,
+            page_count: cursor.read_u32()?,
+            first_index: cursor.read_u64()?,
+            deposit: cursor.read_u64()?,
+        },
+        31 => Event::CapacitySet { number: cursor.read_u32()? },
+        32 => Event::RegistrarSet { wallet: cursor.read_u32()?, is_registrar: cursor.read_bool()? },
+        33 => Event::OpeningRestricted { is_opening_restricted: cursor.read_bool()? },
+        _ => return None,
+    };
+    Some((event, cursor))
+}
+
+#[inline(always)]
 fn read_event(cursor: &mut Cursor) -> Option<Event> {
     Some(match cursor.read_u8()? {
         0 => Event::Fee(read_posting(cursor)?),
@@ -91,7 +159,7 @@ fn read_event(cursor: &mut Cursor) -> Option<Event> {
         7 => Event::OrderPlaced(read_order(cursor)?),
         8 => Event::OrderCancelled(read_order(cursor)?),
         9 => Event::Fill { order: read_order(cursor)?, remaining: cursor.read_u64()? },
-        10 => Event::HoldPlaced(bytemuck::cast(cursor.read_array::<32>()?)),
+        tag @ (10 | 22) => Event::HoldPlaced(read_hold(cursor, tag == 22)?),
         11 => Event::HoldClosed {
             from: cursor.read_u32()?,
             to: cursor.read_u32()?,
@@ -112,9 +180,13 @@ fn read_event(cursor: &mut Cursor) -> Option<Event> {
         17 => Event::OrderExpired(read_order(cursor)?),
         18 => Event::PaymentFailed { index: cursor.read_u8()?, code: cursor.read_u16()? },
         19 => Event::InstructionStarted { index: cursor.read_u8()? },
-        20 => Event::HoldChanged(bytemuck::cast(cursor.read_array::<32>()?)),
+        tag @ (20 | 23) => Event::HoldChanged(read_hold(cursor, tag == 23)?),
         21 => Event::MarketStatusSet { market: cursor.read_u32()?, is_cancel_only: cursor.read_bool()? },
-        _ => return None,
+        tag => {
+            let event;
+            (event, *cursor) = read_extension_event(tag, Cursor(cursor.0))?;
+            event
+        }
     })
 }
 
@@ -134,10 +206,12 @@ impl Events<'_> {
         { *self }.next()
     }
 
-    /// Consumes and returns the events that precede the next `instruction_started`.
+    /// Consumes and returns the events that precede the next `instruction_started` or `payment_recorded`.
     pub(crate) fn take_instruction_events(&mut self) -> Self {
         let bytes = self.0;
-        while self.peek_event().is_some_and(|event| !matches!(event, Event::InstructionStarted { .. })) {
+        while self.peek_event().is_some_and(|event| {
+            !matches!(event, Event::InstructionStarted { .. } | Event::PaymentRecorded { .. })
+        }) {
             self.next();
             self.skip_order_events();
         }

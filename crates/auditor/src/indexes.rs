@@ -1,10 +1,14 @@
-//! Lookup structures over holds, seats and orders. The maps are B-trees, which no input can degrade with hash
+//! Lookup structures over the tables. The maps are B-trees, which no input can degrade with hash
 //! collisions and which never rehash to grow.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::deadline::{Deadline, DeadlineQueue};
 use crate::order_heap::OrderHeap;
-use crate::records::{Account, BUY, Hold, Order, Seat, TradeSequence, is_vacant};
+use crate::records::{
+    Account, BUY, Hold, HoldTerms, Order, PaymentLog, PaymentPage, Seat, TemporarySequence, TradeSequence,
+    is_vacant,
+};
 use crate::table::{CompactTable, Index};
 use crate::vacancy_set::VacancySet;
 
@@ -32,7 +36,7 @@ impl Counts {
 /// Yields the owner of the `from` account of each live hold.
 pub fn iter_payer_wallets(holds: &[Hold], accounts: &CompactTable<Account>) -> impl Iterator<Item = u32> {
     let live_holds = holds.iter().filter(|hold| !is_vacant(*hold));
-    live_holds.filter_map(|hold| Some(accounts.copy_record(hold.from)?.wallet))
+    live_holds.filter_map(|hold| Some(accounts.copy_record(hold.get_from())?.wallet))
 }
 
 #[derive(Default)]
@@ -41,8 +45,7 @@ pub struct HoldIndex {
     pub by_id: BTreeMap<(u32, u32, u64), u32>,
     /// The number of live holds of each `from` account.
     pub count_by_payer: Counts,
-    /// (`expiry_slot`, table index).
-    pub by_expiry: BTreeSet<(u64, u32)>,
+    pub by_expiry: DeadlineQueue,
     pub vacant: VacancySet,
 }
 
@@ -51,9 +54,9 @@ impl Index<Hold> for HoldIndex {
         if is_vacant(hold) {
             self.vacant.insert(index);
         } else {
-            self.by_id.insert((hold.from, hold.to, hold.hold_id), index);
-            self.count_by_payer.increment_count(hold.from);
-            self.by_expiry.insert((hold.expiry_slot, index));
+            self.by_id.insert(hold.get_key(), index);
+            self.count_by_payer.increment_count(hold.get_from());
+            self.by_expiry.insert(hold.get_expiry(), index);
         }
     }
 
@@ -61,9 +64,9 @@ impl Index<Hold> for HoldIndex {
         if is_vacant(hold) {
             self.vacant.remove(index);
         } else {
-            self.by_id.remove(&(hold.from, hold.to, hold.hold_id));
-            self.count_by_payer.decrement_count(hold.from);
-            self.by_expiry.remove(&(hold.expiry_slot, index));
+            self.by_id.remove(&hold.get_key());
+            self.count_by_payer.decrement_count(hold.get_from());
+            self.by_expiry.remove(hold.get_expiry(), index);
         }
     }
 
@@ -92,34 +95,149 @@ impl Index<TradeSequence> for TradeSequenceIndex {
 }
 
 #[derive(Default)]
+pub struct HoldTermsIndex {
+    /// Keyed by the hold's table index.
+    pub by_hold: BTreeMap<u32, u32>,
+    pub vacant: VacancySet,
+}
+
+impl Index<HoldTerms> for HoldTermsIndex {
+    fn insert(&mut self, index: u32, terms: &HoldTerms) {
+        match terms.hold.checked_sub(1) {
+            Some(hold) => drop(self.by_hold.insert(hold, index)),
+            None => self.vacant.insert(index),
+        }
+    }
+
+    fn remove(&mut self, index: u32, terms: &HoldTerms) {
+        match terms.hold.checked_sub(1) {
+            Some(hold) => drop(self.by_hold.remove(&hold)),
+            None => self.vacant.remove(index),
+        }
+    }
+
+    fn has_same_keys(old: &HoldTerms, new: &HoldTerms) -> bool {
+        old.hold == new.hold
+    }
+}
+
+#[derive(Default)]
+pub struct TemporarySequenceIndex {
+    /// Keyed by (`wallet`, `name`).
+    pub by_name: BTreeMap<(u32, [u8; 16]), u32>,
+    pub by_deadline: DeadlineQueue,
+    pub vacant: VacancySet,
+}
+
+impl Index<TemporarySequence> for TemporarySequenceIndex {
+    fn insert(&mut self, index: u32, sequence: &TemporarySequence) {
+        if is_vacant(sequence) {
+            return self.vacant.insert(index);
+        }
+        self.by_name.insert((sequence.wallet, sequence.name), index);
+        self.by_deadline.insert(Deadline::from_time(sequence.get_deadline_ms()), index);
+    }
+
+    fn remove(&mut self, index: u32, sequence: &TemporarySequence) {
+        if is_vacant(sequence) {
+            return self.vacant.remove(index);
+        }
+        self.by_name.remove(&(sequence.wallet, sequence.name));
+        self.by_deadline.remove(Deadline::from_time(sequence.get_deadline_ms()), index);
+    }
+
+    fn has_same_keys(old: &TemporarySequence, new: &TemporarySequence) -> bool {
+        (old.wallet, old.name, old.get_deadline_ms()) == (new.wallet, new.name, new.get_deadline_ms())
+    }
+}
+
+#[derive(Default)]
+pub struct PaymentLogIndex {
+    pub by_wallet: BTreeMap<u32, u32>,
+}
+
+impl Index<PaymentLog> for PaymentLogIndex {
+    fn insert(&mut self, index: u32, log: &PaymentLog) {
+        self.by_wallet.insert(log.wallet, index);
+    }
+
+    fn remove(&mut self, _: u32, log: &PaymentLog) {
+        self.by_wallet.remove(&log.wallet);
+    }
+
+    fn has_same_keys(old: &PaymentLog, new: &PaymentLog) -> bool {
+        old.wallet == new.wallet
+    }
+}
+
+#[derive(Default)]
+pub struct PaymentPageIndex {
+    /// Keyed by (`wallet`, `first_index`).
+    pub used_pages: BTreeMap<(u32, u64), u32>,
+    /// (`wallet`, table index).
+    pub spare_pages: BTreeSet<(u32, u32)>,
+    pub vacant: VacancySet,
+}
+
+impl PaymentPageIndex {
+    /// Yields the spare pages of `wallet` by ascending table index.
+    pub fn iter_spare_pages(&self, wallet: u32) -> impl DoubleEndedIterator<Item = u32> {
+        self.spare_pages.range((wallet, 0)..=(wallet, u32::MAX)).map(|(_, index)| *index)
+    }
+}
+
+impl Index<PaymentPage> for PaymentPageIndex {
+    fn insert(&mut self, index: u32, page: &PaymentPage) {
+        match page.status {
+            PaymentPage::USED => drop(self.used_pages.insert((page.wallet, page.get_first_index()), index)),
+            PaymentPage::SPARE => drop(self.spare_pages.insert((page.wallet, index))),
+            _ => self.vacant.insert(index),
+        }
+    }
+
+    fn remove(&mut self, index: u32, page: &PaymentPage) {
+        match page.status {
+            PaymentPage::USED => drop(self.used_pages.remove(&(page.wallet, page.get_first_index()))),
+            PaymentPage::SPARE => drop(self.spare_pages.remove(&(page.wallet, index))),
+            _ => self.vacant.remove(index),
+        }
+    }
+
+    fn has_same_keys(old: &PaymentPage, new: &PaymentPage) -> bool {
+        old == new
+    }
+}
+
+#[derive(Default)]
 pub struct SeatIndex {
     pub by_wallet: BTreeMap<u32, u32>,
-    /// (`cancel_at_slot`, seat index) of the seats that have scheduled a cancellation.
-    pub by_cancel_slot: BTreeSet<(u64, u32)>,
+    /// The seats that have scheduled a cancellation.
+    pub by_cancel_slot: DeadlineQueue,
     /// The part of `by_cancel_slot` that has resting orders.
-    pub with_orders_by_cancel_slot: BTreeSet<(u64, u32)>,
+    pub with_orders_by_cancel_slot: DeadlineQueue,
 }
 
 impl Index<Seat> for SeatIndex {
     fn insert(&mut self, index: u32, seat: &Seat) {
         self.by_wallet.insert(seat.wallet, index);
-        if seat.cancel_at_slot != 0 {
-            self.by_cancel_slot.insert((seat.cancel_at_slot, index));
-            if seat.order_count > 0 {
-                self.with_orders_by_cancel_slot.insert((seat.cancel_at_slot, index));
+        if seat.get_cancel_deadline().value != 0 {
+            self.by_cancel_slot.insert(seat.get_cancel_deadline(), index);
+            if seat.get_order_count() > 0 {
+                self.with_orders_by_cancel_slot.insert(seat.get_cancel_deadline(), index);
             }
         }
     }
 
     fn remove(&mut self, index: u32, seat: &Seat) {
         self.by_wallet.remove(&seat.wallet);
-        self.by_cancel_slot.remove(&(seat.cancel_at_slot, index));
-        self.with_orders_by_cancel_slot.remove(&(seat.cancel_at_slot, index));
+        self.by_cancel_slot.remove(seat.get_cancel_deadline(), index);
+        self.with_orders_by_cancel_slot.remove(seat.get_cancel_deadline(), index);
     }
 
     fn has_same_keys(old: &Seat, new: &Seat) -> bool {
-        (old.wallet, old.cancel_at_slot) == (new.wallet, new.cancel_at_slot)
-            && (new.cancel_at_slot == 0 || (old.order_count == 0) == (new.order_count == 0))
+        (old.wallet, old.get_cancel_deadline()) == (new.wallet, new.get_cancel_deadline())
+            && (new.get_cancel_deadline().value == 0
+                || (old.get_order_count() == 0) == (new.get_order_count() == 0))
     }
 }
 
@@ -135,14 +253,14 @@ pub struct OrderIndex {
     by_reverse_priority: [OrderHeap; 2],
     /// For each seat, its orders keyed by `client_order_id`. A page is allocated when a seat in it has an order.
     by_seat: Vec<Option<Box<SeatPage>>>,
-    /// (`expiry_slot`, table index) of the orders that expire.
-    pub by_expiry: BTreeSet<(u64, u32)>,
+    /// The orders that expire.
+    pub by_expiry: DeadlineQueue,
     pub vacant: VacancySet,
 }
 
 /// The best order of a side has the lowest value.
 fn compute_priority(order: &Order) -> u128 {
-    let price_rank = if order.side == BUY { !order.price } else { order.price };
+    let price_rank = if order.get_side() == BUY { !order.price } else { order.price };
     u128::from(price_rank) << 64 | u128::from(order.sequence)
 }
 
@@ -190,7 +308,7 @@ impl Index<Order> for OrderIndex {
         if is_vacant(order) {
             return self.vacant.insert(index);
         }
-        let (side, priority) = (usize::from(order.side), compute_priority(order));
+        let (side, priority) = (usize::from(order.get_side()), compute_priority(order));
         let (heap, reverse_heap) = (&mut self.by_priority[side], &mut self.by_reverse_priority[side]);
         heap.insert(index, priority);
         if reverse_heap.count_orders() > 0 {
@@ -199,8 +317,8 @@ impl Index<Order> for OrderIndex {
             heap.iter_nodes().for_each(|(index, priority)| reverse_heap.insert(index, !priority));
         }
         self.get_seat_orders(order.seat).insert(order.client_order_id, index);
-        if order.get_expiry_slot() != 0 {
-            self.by_expiry.insert((order.get_expiry_slot(), index));
+        if order.get_expiry().value != 0 {
+            self.by_expiry.insert(order.get_expiry(), index);
         }
     }
 
@@ -209,14 +327,14 @@ impl Index<Order> for OrderIndex {
         if is_vacant(order) {
             return self.vacant.remove(index);
         }
-        self.by_priority[usize::from(order.side)].remove(index);
-        let reverse_heap = &mut self.by_reverse_priority[usize::from(order.side)];
+        self.by_priority[usize::from(order.get_side())].remove(index);
+        let reverse_heap = &mut self.by_reverse_priority[usize::from(order.get_side())];
         if reverse_heap.count_orders() > 0 {
             reverse_heap.remove(index);
         }
         self.get_seat_orders(order.seat).remove(&order.client_order_id);
-        if order.get_expiry_slot() != 0 {
-            self.by_expiry.remove(&(order.get_expiry_slot(), index));
+        if order.get_expiry().value != 0 {
+            self.by_expiry.remove(order.get_expiry(), index);
         }
     }
 

@@ -11,6 +11,7 @@
 //! [`verify_snapshot`] scans a whole state, and [`Genesis`] verifies `genesis.json` and confirmations.
 #![forbid(unsafe_code)]
 
+mod acceptance_filter;
 mod arrival;
 mod assignment;
 mod auditor;
@@ -21,7 +22,10 @@ mod compact;
 mod completion;
 mod cpu;
 mod cursor;
+mod deadline;
+mod envelope;
 mod events;
+mod extensions;
 mod fault;
 mod genesis;
 mod indexes;
@@ -29,6 +33,7 @@ mod invariants;
 mod merkle;
 mod message_hash;
 mod order_heap;
+mod payment_index;
 mod predecessor;
 mod prefetch;
 mod programs;
@@ -74,7 +79,8 @@ pub use signatures::{
 pub use snapshot::{InvariantScan, SnapshotError, verify_snapshot};
 pub use state::{RecordChange, Settings, Table, TableChanges};
 pub use validators::{
-    Approval, BlsIdentity, ChangeApproval, Governance, Member, ValidatorChange, ValidatorSet,
+    Approval, BlsIdentity, CapacityApproval, CapacityChange, ChangeApproval, Governance, Member,
+    ValidatorChange, ValidatorSet,
 };
 pub use verdict_cache::VerdictCache;
 

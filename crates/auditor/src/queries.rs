@@ -3,7 +3,11 @@
 use std::borrow::Cow;
 
 use crate::auditor::Auditor;
-use crate::records::{Account, Global, NONE, Policy, TradeSequence, Wallet};
+use crate::payment_index::PaymentKey;
+use crate::records::{
+    Account, Global, Hold, Limits, NONE, PaymentLog, PaymentPage, PaymentRecord, Policy, ShortHash,
+    TemporarySequence, TradeSequence, Wallet,
+};
 use crate::state::{RecordChange, StateChanges, Table};
 use crate::validators::Governance;
 
@@ -63,6 +67,55 @@ impl Auditor {
     /// Returns the trade sequence of `wallet`, or `None` if it has none.
     pub fn find_trade_sequence(&self, wallet: u32) -> Option<&TradeSequence> {
         self.state.trade_sequences.find_record(self.state.find_trade_sequence(wallet)?)
+    }
+
+    /// Returns the limits record, or the default one.
+    pub fn get_limits(&self) -> Limits {
+        self.state.extensions.get_limits()
+    }
+
+    /// Returns the temporary sequence of `wallet` with this `name`.
+    pub fn find_temporary_sequence(&self, wallet: u32, name: [u8; 16]) -> Option<&TemporarySequence> {
+        let sequences = &self.state.extensions.temporary_sequences;
+        sequences.find_record(*sequences.get_lookup().by_name.get(&(wallet, name))?)
+    }
+
+    /// Returns a live hold, and the `terms_hash` of its terms record if it has one.
+    pub fn find_hold(&self, from: u32, to: u32, hold_id: u64) -> Option<(Hold, Option<ShortHash>)> {
+        let index = *self.state.holds.get_lookup().by_id.get(&(from, to, hold_id))?;
+        let terms = &self.state.extensions.hold_terms;
+        let terms_hash =
+            terms.get_lookup().by_hold.get(&index).map(|index| terms[*index as usize].terms_hash);
+        Some((self.state.holds[index as usize], terms_hash))
+    }
+
+    /// Returns the payment log of `wallet`, or `None` if it has none.
+    pub fn find_payment_log(&self, wallet: u32) -> Option<PaymentLog> {
+        Some(self.state.extensions.find_payment_log(wallet)?.1)
+    }
+
+    /// Returns the record at `index` of the log of `wallet`, if that retains it.
+    pub fn find_payment_record(&self, wallet: u32, index: u64) -> Option<&PaymentRecord> {
+        let tables = &self.state.extensions;
+        let log =
+            self.find_payment_log(wallet).filter(|log| (log.first_index..log.length).contains(&index))?;
+        let offset = (index - log.get_page_start(index)) as u32;
+        tables
+            .payment_records
+            .find_record(PaymentPage::LENGTH * tables.find_payment_page(&log, index)? + offset)
+    }
+
+    /// Returns the log index and the value of the latest record of `payment_id` that the log of `wallet` retains.
+    pub fn find_payment(&self, wallet: u32, payment_id: ShortHash) -> Option<(u64, PaymentRecord)> {
+        let tables = &self.state.extensions;
+        let table_index =
+            self.state.payment_index.find_record(tables, &PaymentKey::new(wallet, payment_id))?;
+        Some(tables.get_payment_record(table_index))
+    }
+
+    /// Returns the chain value at `index` of the log of `wallet`, if `index` is from its `first_index` to its `length`.
+    pub fn compute_chain_value(&self, wallet: u32, index: u64) -> Option<ShortHash> {
+        self.state.extensions.compute_chain_value(&self.find_payment_log(wallet)?, index)
     }
 
     /// Returns the policy of `wallet`, or `None` if it has none.

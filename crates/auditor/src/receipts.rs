@@ -3,7 +3,7 @@
 use crate::Hash;
 use crate::merkle::{DEPTH, compute_root};
 use crate::message_hash::hash_messages;
-use crate::records::{Hold, Order};
+use crate::records::{Hold, Order, PaymentRecord};
 
 const RECEIPT_HEADER_BYTES: usize = 40;
 const SUBTREE_HEIGHT: usize = 3;
@@ -37,6 +37,7 @@ define_codes! {
     UnknownSigner = 6 "unknown_signer",
     UnauthorizedKey = 7 "unauthorized_key",
     WrongNonce = 8 "wrong_nonce",
+    SequenceTooLong = 9 "sequence_too_long",
     InvalidFeeAccount = 100 "invalid_fee_account",
     InsufficientFeeFunds = 101 "insufficient_fee_funds",
     UndeclaredResource = 102 "undeclared_resource",
@@ -67,6 +68,16 @@ define_codes! {
     OrderExpired = 127 "order_expired",
     ChangePending = 128 "change_pending",
     CancelOnly = 129 "cancel_only",
+    DuplicatePayment = 130 "duplicate_payment",
+    PaymentConflict = 131 "payment_conflict",
+    PaymentCancelled = 132 "payment_cancelled",
+    PositionEvicted = 133 "position_evicted",
+    InvalidPosition = 134 "invalid_position",
+    NoPaymentLog = 135 "no_payment_log",
+    AcceptanceRequired = 136 "acceptance_required",
+    WrongHoldKind = 137 "wrong_hold_kind",
+    CapacityExhausted = 138 "capacity_exhausted",
+    EarlierFailure = 139 "earlier_failure",
 }
 
 #[derive(Clone, Copy)]
@@ -93,6 +104,18 @@ pub enum EventTag {
     InstructionStarted = 19,
     HoldChanged = 20,
     MarketStatusSet = 21,
+    TimedHoldPlaced = 22,
+    TimedHoldChanged = 23,
+    AcceptanceRequested = 24,
+    HoldRejected = 25,
+    AcceptanceSet = 26,
+    GuardiansChanged = 27,
+    PaymentRecorded = 28,
+    PaymentRepeated = 29,
+    PaymentLogResized = 30,
+    CapacitySet = 31,
+    RegistrarSet = 32,
+    OpeningRestricted = 33,
 }
 
 #[derive(Clone, Copy)]
@@ -175,7 +198,7 @@ impl Receipts {
             &[tag as u8],
             bytemuck::cast_slice(&[market, order.wallet]),
             &order.client_order_id.to_le_bytes(),
-            &[order.side],
+            &[order.get_side()],
             &order.price.to_le_bytes(),
             bytemuck::cast_slice(quantities),
         ]);
@@ -194,13 +217,46 @@ impl Receipts {
         self.append_event(&[&[EventTag::InstructionStarted as u8, index]]);
     }
 
-    pub fn emit_hold(&mut self, tag: EventTag, hold: &Hold) {
-        self.append_event(&[&[tag as u8], bytemuck::bytes_of(hold)]);
+    /// Emits an event whose fields are the accounts and the id of `hold`, and then `suffix`.
+    pub fn emit_hold_event(&mut self, tag: EventTag, hold: &Hold, suffix: &[u8]) {
+        let accounts = [hold.get_from(), hold.get_to()];
+        self.append_event(&[
+            &[tag as u8],
+            bytemuck::bytes_of(&accounts),
+            &hold.hold_id.to_le_bytes(),
+            suffix,
+        ]);
+    }
+
+    /// Emits the first of `tags` for a hold that expires at a slot, and the second for a timed one.
+    pub fn emit_hold(&mut self, tags: [EventTag; 2], hold: &Hold) {
+        let expiry = hold.get_expiry();
+        self.emit_hold_event(
+            tags[usize::from(expiry.is_timed)],
+            hold,
+            bytemuck::bytes_of(&[hold.amount, expiry.value]),
+        );
     }
 
     pub fn emit_hold_closed(&mut self, hold: &Hold, reason: CloseReason) {
-        self.emit_event(EventTag::HoldClosed, &[hold.from, hold.to], &[hold.hold_id, hold.amount]);
+        self.emit_hold_event(EventTag::HoldClosed, hold, &hold.amount.to_le_bytes());
         self.bytes.push(reason as u8);
+    }
+
+    pub fn emit_payment_recorded(&mut self, wallet: u32, index: u64, record: &PaymentRecord) {
+        self.append_event(&[
+            &[EventTag::PaymentRecorded as u8],
+            &wallet.to_le_bytes(),
+            &index.to_le_bytes(),
+            &record.payment_id,
+            &record.terms_hash,
+            &record.code.to_le_bytes(),
+        ]);
+    }
+
+    pub fn emit_payment_repeated(&mut self, wallet: u32, index: u64, record: &PaymentRecord) {
+        self.emit_event(EventTag::PaymentRepeated, &[wallet], &[index, record.get_height()]);
+        self.bytes.extend(record.code.to_le_bytes());
     }
 
     #[inline]

@@ -3,12 +3,37 @@
 
 use bytemuck::{Pod, Zeroable};
 
+use crate::Hash;
+pub use crate::deadline::Deadline;
+
 pub const NONE: u32 = u32::MAX;
 pub const BUY: u8 = 0;
 pub const SELL: u8 = 1;
 pub const ACTIVE: u32 = 1;
 pub const FROZEN: u32 = 2;
 pub const TRADE_NONCES: std::ops::Range<u64> = 1 << 52..1 << 53;
+
+/// The `code` of a cancellation's payment record.
+pub const PAYMENT_CANCELLED: u16 = crate::receipts::Code::PaymentCancelled as u16;
+const TOP_BIT: u32 = 1 << 31;
+
+/// A payment id, a terms hash or a chain value.
+pub type ShortHash = [u8; 20];
+
+pub(crate) fn truncate_hash<const N: usize>(hash: &Hash) -> [u8; N] {
+    *hash.first_chunk().expect("N is at most 32")
+}
+
+/// Returns the low `N` bytes of `value`.
+pub(crate) fn encode_integer<const N: usize>(value: u64) -> [u8; N] {
+    *value.to_le_bytes().first_chunk().expect("N is at most 8")
+}
+
+fn decode_integer<const N: usize>(bytes: [u8; N]) -> u64 {
+    let mut padded = [0; 8];
+    padded[..N].copy_from_slice(&bytes);
+    u64::from_le_bytes(padded)
+}
 
 /// The most wallets, and the most accounts.
 pub const MAX_TABLE_LENGTH: usize = 1 << 31;
@@ -17,6 +42,7 @@ pub const MAX_MARKETS: usize = 1024;
 /// The highest limit of any rules version, which is version 5's. A state of a later version may still have this many.
 pub const MAX_LIVE_HOLDS: usize = 1 << 28;
 pub const MAX_MARKET_ORDERS: usize = 250_000;
+pub const MAX_PAYMENT_PAGES: usize = 1 << 27;
 
 /// The item of a table.
 pub(crate) trait Record: Pod + Sync {
@@ -43,6 +69,12 @@ implement_record! {
     // A seat for every possible wallet in every market would exceed the address space.
     Seat: 1 << 28,
     Order: MAX_MARKET_ORDERS,
+    Limits: 1,
+    HoldTerms: MAX_LIVE_HOLDS,
+    TemporarySequence: 1 << 28,
+    PaymentLog: 1 << 28,
+    PaymentPage: MAX_PAYMENT_PAGES,
+    PaymentRecord: MAX_TABLE_LENGTH,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
@@ -71,7 +103,8 @@ pub struct Policy {
     pub threshold: u8,
     pub guardian_count: u8,
     pub requires_approval: u8,
-    pub pad: u8,
+    /// `REQUIRES_ACCEPTANCE` and `IS_REGISTRAR`.
+    pub flags: u8,
     pub guardians: [u32; 7],
 }
 
@@ -86,6 +119,21 @@ pub struct TradeSequence {
 }
 
 impl Policy {
+    pub const REQUIRES_ACCEPTANCE: u8 = 1;
+    pub const IS_REGISTRAR: u8 = 2;
+
+    pub fn requires_acceptance(&self) -> bool {
+        self.flags & Self::REQUIRES_ACCEPTANCE != 0
+    }
+
+    pub fn is_registrar(&self) -> bool {
+        self.flags & Self::IS_REGISTRAR != 0
+    }
+
+    pub(crate) fn set_flag(&mut self, flag: u8, is_set: bool) {
+        self.flags = if is_set { self.flags | flag } else { self.flags & !flag };
+    }
+
     pub fn iter_guardians(&self) -> impl Iterator<Item = u32> {
         self.guardians.iter().copied().take(self.guardian_count.into())
     }
@@ -126,11 +174,56 @@ pub struct Asset {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
 pub struct Hold {
-    pub from: u32,
-    pub to: u32,
+    from_and_has_terms: u32,
+    to_and_is_timed: u32,
     pub hold_id: u64,
     pub amount: u64,
-    pub expiry_slot: u64,
+    expiry_value: u64,
+}
+
+impl Hold {
+    /// Returns a hold without terms. `from` and `to` are below 2^31.
+    pub fn new(from: u32, to: u32, hold_id: u64, amount: u64, expiry: Deadline) -> Self {
+        let to_and_is_timed = to | if expiry.is_timed { TOP_BIT } else { 0 };
+        Self { from_and_has_terms: from, to_and_is_timed, hold_id, amount, expiry_value: expiry.value }
+    }
+
+    #[must_use]
+    pub fn with_terms(self, has_terms: bool) -> Self {
+        Self { from_and_has_terms: self.get_from() | if has_terms { TOP_BIT } else { 0 }, ..self }
+    }
+
+    #[must_use]
+    pub(crate) fn with_amount(self, amount: u64) -> Self {
+        Self { amount, ..self }
+    }
+
+    /// `value` has the hold's unit.
+    #[must_use]
+    pub(crate) fn with_expiry_value(self, value: u64) -> Self {
+        Self { expiry_value: value, ..self }
+    }
+
+    pub fn get_from(&self) -> u32 {
+        self.from_and_has_terms & !TOP_BIT
+    }
+
+    pub fn get_to(&self) -> u32 {
+        self.to_and_is_timed & !TOP_BIT
+    }
+
+    /// Returns `from`, `to` and `hold_id`.
+    pub fn get_key(&self) -> (u32, u32, u64) {
+        (self.get_from(), self.get_to(), self.hold_id)
+    }
+
+    pub fn has_terms(&self) -> bool {
+        self.from_and_has_terms & TOP_BIT != 0
+    }
+
+    pub fn get_expiry(&self) -> Deadline {
+        Deadline { is_timed: self.to_and_is_timed & TOP_BIT != 0, value: self.expiry_value }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
@@ -181,12 +274,13 @@ pub struct Funds {
 #[repr(C)]
 pub struct Seat {
     pub wallet: u32,
-    pub order_count: u16,
+    /// `order_count` never reaches the top bit, so it is changed by adding to this field.
+    pub(crate) order_count_and_is_timed: u16,
     pub is_base_frozen: u8,
     pub is_quote_frozen: u8,
     pub base: Funds,
     pub quote: Funds,
-    pub cancel_at_slot: u64,
+    pub(crate) cancel_value: u64,
 }
 
 impl Seat {
@@ -194,9 +288,20 @@ impl Seat {
         self.is_base_frozen | self.is_quote_frozen != 0
     }
 
-    /// Whether `cancel_at_slot` is from 1 to `slot`.
-    pub fn is_cancel_due(&self, slot: u64) -> bool {
-        self.cancel_at_slot != 0 && self.cancel_at_slot <= slot
+    #[inline]
+    pub fn get_order_count(&self) -> u16 {
+        self.order_count_and_is_timed & (u16::MAX >> 1)
+    }
+
+    /// Returns `cancel_at_slot` and `is_timed`.
+    #[inline]
+    pub fn get_cancel_deadline(&self) -> Deadline {
+        Deadline { is_timed: self.order_count_and_is_timed >> 15 == 1, value: self.cancel_value }
+    }
+
+    pub(crate) fn set_cancel_deadline(&mut self, Deadline { is_timed, value }: Deadline) {
+        self.order_count_and_is_timed = self.get_order_count() | u16::from(is_timed && value != 0) << 15;
+        self.cancel_value = value;
     }
 
     /// Returns the funds that an order of `side` pays with.
@@ -214,22 +319,185 @@ pub struct Order {
     pub client_order_id: u64,
     pub seat: u32,
     pub wallet: u32,
-    pub side: u8,
-    pub expiry_slot_bytes: [u8; 7],
+    /// The result of `Order::pack_fields`.
+    pub(crate) side_and_expiry: u64,
 }
 
 impl Order {
-    /// Returns 0 if the order does not expire.
+    /// Returns `side`, `is_timed` and the low 56 bits of the deadline.
     #[inline]
-    pub fn get_expiry_slot(&self) -> u64 {
-        bytemuck::cast_ref::<Self, [u64; 6]>(self)[5] >> 8
+    pub(crate) fn pack_fields(side: u8, expiry: Deadline) -> u64 {
+        u64::from(side) | u64::from(expiry.is_timed) << 7 | expiry.value << 8
     }
 
-    /// Returns the low 56 bits of `slot`.
     #[inline]
-    pub(crate) fn encode_expiry_slot(slot: u64) -> [u8; 7] {
-        let [bytes @ .., _] = slot.to_le_bytes();
-        bytes
+    pub fn get_side(&self) -> u8 {
+        self.side_and_expiry as u8 & (u8::MAX >> 1)
+    }
+
+    /// The value is 0 if the order does not expire.
+    #[inline]
+    pub fn get_expiry(&self) -> Deadline {
+        Deadline { is_timed: self.side_and_expiry >> 7 & 1 == 1, value: self.side_and_expiry >> 8 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Capacity {
+    pub max_wallets: u32,
+    pub max_accounts: u32,
+    pub max_policies: u32,
+    pub max_payment_logs: u32,
+    pub max_payment_pages: u32,
+    pub max_seats: u32,
+}
+
+impl Capacity {
+    /// Whether no table would outgrow its ids.
+    pub(crate) fn is_in_range(&self) -> bool {
+        let values: [u32; 6] = bytemuck::cast(*self);
+        self.max_payment_pages as usize <= MAX_PAYMENT_PAGES
+            && values.iter().all(|value| *value as usize <= MAX_TABLE_LENGTH)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Limits {
+    pub number: u32,
+    pub capacity: Capacity,
+    pub is_opening_restricted: u8,
+    pub pad: [u8; 3],
+}
+
+impl Limits {
+    /// What the rules use without a limits record.
+    pub const DEFAULT: Self = Self {
+        number: 0,
+        capacity: Capacity {
+            max_wallets: 220_000_000,
+            max_accounts: 440_000_000,
+            max_policies: 1 << 23,
+            max_payment_logs: 1 << 22,
+            max_payment_pages: 1 << 19,
+            max_seats: 1 << 24,
+        },
+        is_opening_restricted: 0,
+        pad: [0; 3],
+    };
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub struct HoldTerms {
+    /// The hold's table index plus 1.
+    pub hold: u32,
+    pub terms_hash: ShortHash,
+    pub pad: [u8; 8],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub struct TemporarySequence {
+    pub wallet: u32,
+    pub name: [u8; 16],
+    deadline_bytes: [u8; 6],
+    nonce_bytes: [u8; 6],
+}
+
+impl TemporarySequence {
+    pub(crate) fn new(wallet: u32, name: [u8; 16], deadline_ms: u64, nonce: u64) -> Self {
+        Self { wallet, name, deadline_bytes: encode_integer(deadline_ms), nonce_bytes: encode_integer(nonce) }
+    }
+
+    pub fn get_deadline_ms(&self) -> u64 {
+        decode_integer(self.deadline_bytes)
+    }
+
+    /// Returns the next nonce.
+    pub fn get_nonce(&self) -> u64 {
+        decode_integer(self.nonce_bytes)
+    }
+
+    pub(crate) fn increment_nonce(&mut self) {
+        self.nonce_bytes = encode_integer(self.get_nonce() + 1);
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub struct PaymentLog {
+    pub wallet: u32,
+    pub page_count: u32,
+    pub length: u64,
+    pub first_index: u64,
+    pub deposit: u64,
+    pub chain_value: ShortHash,
+    pub pad: [u8; 12],
+}
+
+impl PaymentLog {
+    /// Returns the `first_index` of the page of the record at `index`, which is at least the log's `first_index`.
+    pub(crate) fn get_page_start(&self, index: u64) -> u64 {
+        index - (index - self.first_index) % u64::from(PaymentPage::LENGTH)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub struct PaymentPage {
+    pub wallet: u32,
+    pub status: u8,
+    first_index_bytes: [u8; 7],
+    pub chain_value: ShortHash,
+}
+
+impl PaymentPage {
+    /// The number of records.
+    pub const LENGTH: u32 = 16;
+    pub const SPARE: u8 = 1;
+    pub const USED: u8 = 2;
+
+    pub(crate) fn create_spare(wallet: u32) -> Self {
+        Self { wallet, status: Self::SPARE, ..Self::zeroed() }
+    }
+
+    pub(crate) fn create_used(wallet: u32, first_index: u64, chain_value: ShortHash) -> Self {
+        Self { wallet, status: Self::USED, first_index_bytes: encode_integer(first_index), chain_value }
+    }
+
+    pub fn get_first_index(&self) -> u64 {
+        decode_integer(self.first_index_bytes)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub struct PaymentRecord {
+    pub payment_id: ShortHash,
+    pub terms_hash: ShortHash,
+    pub transaction_prefix: [u8; 8],
+    pub time_ms: u64,
+    pub height_bytes: [u8; 6],
+    pub code: u16,
+}
+
+impl PaymentRecord {
+    pub fn get_height(&self) -> u64 {
+        decode_integer(self.height_bytes)
+    }
+
+    /// Whether the id was applied or cancelled.
+    pub fn is_final(&self) -> bool {
+        matches!(self.code, 0 | PAYMENT_CANCELLED)
+    }
+
+    /// Returns the chain value after this record, from the one before it.
+    pub fn advance_chain(&self, chain_value: &ShortHash) -> ShortHash {
+        let mut key = [0; 32];
+        key[..20].copy_from_slice(chain_value);
+        truncate_hash(blake3::keyed_hash(&key, bytemuck::bytes_of(self)).as_bytes())
     }
 }
 

@@ -42,6 +42,10 @@ pub struct Rules {
     pub has_eviction: bool,
     /// Whether `replace_quotes` keeps and skips single quotes. Otherwise it rests all or fails.
     pub replaces_quotes_individually: bool,
+
+    /// Whether the limits record, or its default, applies.
+    pub has_limits: bool,
+    pub has_guardian_events: bool,
 }
 
 const VERSION_1: Rules = Rules {
@@ -67,6 +71,8 @@ const VERSION_1: Rules = Rules {
     max_post_only_steps: 256,
     has_eviction: false,
     replaces_quotes_individually: false,
+    has_limits: false,
+    has_guardian_events: false,
 };
 
 const VERSION_2: Rules = Rules {
@@ -116,7 +122,15 @@ const VERSION_6: Rules = Rules {
     ..VERSION_5
 };
 
-const VERSIONS: &[Rules] = &[VERSION_1, VERSION_2, VERSION_3, VERSION_4, VERSION_5, VERSION_6];
+const VERSION_7: Rules = Rules {
+    max_transaction_version: 6,
+    max_instruction_tag: 51,
+    has_limits: true,
+    has_guardian_events: true,
+    ..VERSION_6
+};
+
+const VERSIONS: &[Rules] = &[VERSION_1, VERSION_2, VERSION_3, VERSION_4, VERSION_5, VERSION_6, VERSION_7];
 
 /// `version` is from 1 to [`LATEST_RULES_VERSION`].
 #[inline]

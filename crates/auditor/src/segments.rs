@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytemuck::Pod;
 
 use crate::commitment::{Commit, Commitment, TableTree, encode_commit, hash_market, hash_state};
+use crate::extensions::EXTENSION_TABLES;
 use crate::merkle::{DEPTH, compute_root, hash_records};
 use crate::records::{Global, MAX_MARKETS, Market};
 use crate::state::{StateChanges, Table, TableChanges};
@@ -34,6 +35,12 @@ const GLOBAL_TABLES: &[(Option<Table>, usize, u32)] = &[
     (Some(Table::Policies), 32, 2),
     (None, 1, 2),
     (Some(Table::TradeSequences), 32, 3),
+    (Some(Table::Limits), 32, 4),
+    (Some(Table::HoldTerms), 32, 4),
+    (Some(Table::TemporarySequences), 32, 4),
+    (Some(Table::PaymentLogs), 64, 4),
+    (Some(Table::PaymentPages), 32, 4),
+    (Some(Table::PaymentRecords), 64, 4),
 ];
 
 /// How a snapshot stores one table.
@@ -142,7 +149,13 @@ pub fn compute_state_hash<'a>(global: &[u8], get_table: impl Fn(u32) -> (u32, &'
         compute_commit(Table::Policies)?,
         compute_commit(Table::TradeSequences)?,
     ];
-    Some(hash_state(&bytemuck::try_pod_read_unaligned::<Global>(global).ok()?, commits, governance))
+    let extensions = Option::<Vec<_>>::from_iter(EXTENSION_TABLES.map(compute_commit))?.try_into().ok()?;
+    Some(hash_state(
+        &bytemuck::try_pod_read_unaligned::<Global>(global).ok()?,
+        commits,
+        extensions,
+        governance,
+    ))
 }
 
 /// The records that one block wrote.

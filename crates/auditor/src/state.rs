@@ -7,10 +7,13 @@ use std::sync::Arc;
 use bytemuck::Pod;
 
 use crate::Hash;
+use crate::acceptance_filter::AcceptanceFilter;
 use crate::column::Column;
 use crate::compact::CompactColumn;
+use crate::extensions::{ExtensionChanges, Extensions};
 use crate::genesis::GenesisValidators;
 use crate::indexes::{Counts, HoldIndex, OrderIndex, SeatIndex, TradeSequenceIndex, iter_payer_wallets};
+use crate::payment_index::{IndexChange, PaymentIndex};
 use crate::records::{
     Account, Asset, Global, Hold, Market, Order, Policy, Record, Seat, TradeSequence, Wallet,
 };
@@ -38,6 +41,18 @@ pub enum Table {
     Policies,
     /// 32-byte trade sequence records.
     TradeSequences,
+    /// At most one 32-byte limits record.
+    Limits,
+    /// 32-byte hold terms records.
+    HoldTerms,
+    /// 32-byte temporary sequence records.
+    TemporarySequences,
+    /// 64-byte payment log records.
+    PaymentLogs,
+    /// 32-byte payment page records.
+    PaymentPages,
+    /// 64-byte payment records, 16 for each page.
+    PaymentRecords,
 }
 
 /// The part of the state outside the tables that a block can change.
@@ -80,7 +95,7 @@ pub struct TableChanges<'a> {
 }
 
 impl<'a> TableChanges<'a> {
-    fn new<T: Pod>(table: Table, changes: &'a Changes<T>) -> Self {
+    pub(crate) fn new<T: Pod>(table: Table, changes: &'a Changes<T>) -> Self {
         Self {
             table,
             record_size: size_of::<T>(),
@@ -148,6 +163,9 @@ pub struct State {
     pub markets: LoggedTable<Market>,
     /// One per market.
     pub books: Vec<Book>,
+    pub extensions: Extensions,
+    pub payment_index: PaymentIndex,
+    pub acceptance_filter: AcceptanceFilter,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -176,6 +194,8 @@ pub struct MinorChanges {
     pub markets: Changes<Market>,
     /// One for each market whose record, seats or orders changed, by ascending id.
     pub books: Vec<BookChanges>,
+    pub extensions: ExtensionChanges,
+    pub payment_index: Vec<IndexChange>,
 }
 
 impl State {
@@ -213,6 +233,8 @@ impl State {
             holds: self.holds.list_changes(),
             markets,
             books,
+            extensions: self.extensions.list_changes(),
+            payment_index: self.payment_index.log.clone(),
         }
     }
 
@@ -226,6 +248,8 @@ impl State {
         self.assets.clear_log();
         self.holds.clear_log();
         self.markets.clear_log();
+        self.extensions.clear_logs();
+        self.payment_index.log.clear();
         for book in &mut self.books {
             book.seats.clear_log();
             book.orders.clear_log();
@@ -248,6 +272,8 @@ impl State {
         self.assets.revert_changes(&changes.minor.assets);
         self.holds.revert_changes(&changes.minor.holds);
         self.markets.revert_changes(&changes.minor.markets);
+        self.extensions.revert_changes(&changes.minor.extensions);
+        self.payment_index.revert_changes(&changes.minor.payment_index);
         for book_changes in &changes.minor.books {
             let book = &mut self.books[book_changes.market as usize];
             book.seats.revert_changes(&book_changes.seats);
@@ -258,20 +284,22 @@ impl State {
 
     /// The tables of an unknown market are empty.
     pub fn view_table(&self, table: Table) -> TableView<'_> {
-        fn view_records<T: Pod>(records: &[T]) -> TableView<'_> {
-            TableView::Encoded { bytes: bytemuck::cast_slice(records), record_size: size_of::<T>() }
-        }
         let find_book = |market: u32| self.books.get(market as usize);
         match table {
             Table::Wallets => TableView::Wallets(self.wallets.get_storage()),
             Table::Accounts => TableView::Accounts(self.accounts.get_storage()),
-            Table::Policies => view_records(&self.policies),
-            Table::TradeSequences => view_records(&self.trade_sequences),
-            Table::Assets => view_records(&self.assets),
-            Table::Holds => view_records(&self.holds),
-            Table::Markets => view_records(&self.markets),
-            Table::Seats(market) => view_records(find_book(market).map_or(&[][..], |book| &book.seats)),
-            Table::Orders(market) => view_records(find_book(market).map_or(&[][..], |book| &book.orders)),
+            Table::Policies => TableView::from_records(&self.policies),
+            Table::TradeSequences => TableView::from_records(&self.trade_sequences),
+            Table::Assets => TableView::from_records(&self.assets),
+            Table::Holds => TableView::from_records(&self.holds),
+            Table::Markets => TableView::from_records(&self.markets),
+            Table::Seats(market) => {
+                TableView::from_records(find_book(market).map_or(&[][..], |book| &book.seats))
+            }
+            Table::Orders(market) => {
+                TableView::from_records(find_book(market).map_or(&[][..], |book| &book.orders))
+            }
+            _ => self.extensions.view_table(table),
         }
     }
 }
@@ -285,6 +313,10 @@ pub enum TableView<'a> {
 }
 
 impl<'a> TableView<'a> {
+    pub fn from_records<T: Pod>(records: &'a [T]) -> Self {
+        Self::Encoded { bytes: bytemuck::cast_slice(records), record_size: size_of::<T>() }
+    }
+
     pub fn get_length(self) -> usize {
         match self {
             Self::Encoded { bytes, record_size } => bytes.len() / record_size,
@@ -328,7 +360,11 @@ impl StateChanges {
                 TableChanges::new(Table::Orders(*market), orders),
             ]
         });
-        tables.into_iter().chain(book_tables).filter(|changes| !changes.indexes.is_empty())
+        tables
+            .into_iter()
+            .chain(self.minor.extensions.list_tables())
+            .chain(book_tables)
+            .filter(|changes| !changes.indexes.is_empty())
     }
 }
 

@@ -77,6 +77,14 @@ pub struct Changes<T> {
 }
 
 impl<T: Pod> Changes<T> {
+    /// Returns the value before the block of the record at `index`. `records` are the table after the block.
+    pub fn find_prior_record(&self, records: &[T], index: u32) -> Option<T> {
+        match self.indexes.binary_search(&index) {
+            Ok(position) => Some(self.before[position]),
+            Err(_) => records.get(index as usize).copied(),
+        }
+    }
+
     /// Yields the index, the prior value and the new value of each changed record.
     pub fn iter_pairs(&self) -> impl Iterator<Item = (u32, &T, &T)> {
         let values = self.before.iter().zip(&self.after);
@@ -210,12 +218,11 @@ impl<T: Pod, I: Index<T>, S: Storage<T>> LoggedTable<T, I, S> {
         index as u32
     }
 
-    /// Writes `record` at `vacant_index`, or appends it if that is `None`.
-    pub fn store_record(&mut self, vacant_index: Option<u32>, record: T) {
-        match vacant_index {
-            Some(index) => self.update_record(index, |vacant| *vacant = record),
-            None => drop(self.append_record(record)),
-        }
+    /// Writes `record` at `index`, or appends it if that is `None`. Returns its index.
+    pub fn store_record(&mut self, index: Option<u32>, record: T) -> u32 {
+        let Some(index) = index else { return self.append_record(record) };
+        self.update_record(index, |stored| *stored = record);
+        index
     }
 
     pub fn get_log_length(&self) -> usize {

@@ -2,8 +2,10 @@
 #![allow(missing_docs, reason = "the specification describes each member")]
 
 use crate::cursor::Cursor;
+pub use crate::envelope::{Attachment, Envelope, Original, Payment, Position, Sequence};
+use crate::records::{Deadline, ShortHash};
 use crate::rules::Rules;
-use crate::validators::{ChangeApproval, read_approval};
+use crate::validators::{CapacityApproval, ChangeApproval, read_approval, read_capacity_approval};
 
 /// A public key and a signature.
 pub const SIGNER_BYTES: usize = 96;
@@ -63,7 +65,14 @@ pub struct HoldKey {
     pub hold_id: u64,
 }
 
-/// Tags 21 and 35 decode as `CaptureHold`, and tag 22 as `CreateAsset`.
+impl HoldKey {
+    pub(crate) fn get_fields(self) -> (u32, u32, u64) {
+        (self.from, self.to, self.hold_id)
+    }
+}
+
+/// Tags 21 and 35 decode as `CaptureHold`, tag 22 as `CreateAsset` and tag 41 as `PlaceHold`. Tags 37 to 40 decode as
+/// their counterparts, with a timed deadline.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Instruction {
     Noop,
@@ -80,8 +89,8 @@ pub enum Instruction {
     PlaceOrder(NewOrder),
     CancelOrder { market: u32, client_order_id: u64 },
     ReplaceQuotes { market: u32, quotes: Vec<Quote> },
-    ScheduleCancel { market: u32, cancel_at_slot: u64 },
-    PlaceHold { leg: Leg, expiry_slot: u64 },
+    ScheduleCancel { market: u32, deadline: Deadline },
+    PlaceHold { leg: Leg, expiry: Deadline, has_terms: bool },
     CaptureHold { hold: HoldKey, amount: u64, keeps_remainder: bool },
     VoidHold { hold: HoldKey },
     RotateKey { key: [u8; 32] },
@@ -93,17 +102,44 @@ pub enum Instruction {
     RecoverWallet { wallet: u32, key: [u8; 32] },
     ReduceOrder { market: u32, client_order_id: u64, quantity: u64 },
     // Boxed, so that it does not enlarge every transaction.
-    PlaceExpiringOrder { order: Box<NewOrder>, expiry_slot: u64 },
+    PlaceExpiringOrder { order: Box<NewOrder>, expiry: Deadline },
     GrantTradeKey { key: [u8; 32] },
     RevokeTradeKey { key: [u8; 32] },
     FreezeWallet { asset: u32, account: u32, is_frozen: bool },
     TransferBatch { from: u32, payments: Vec<Leg> },
     AtomicBatch(Vec<Instruction>),
-    ExtendHold { hold: HoldKey, added_amount: u64, expiry_slot: u64 },
+    ExtendHold { hold: HoldKey, added_amount: u64, expiry: Deadline },
     SetMarketStatus { market: u32, is_cancel_only: bool },
+    AcceptHold { hold: HoldKey, terms_hash: ShortHash },
+    RejectHold { hold: HoldKey, terms_hash: ShortHash, reason: [u8; 4] },
+    SetAcceptance { requires_acceptance: bool },
+    ReservePaymentLog { account: u32, page_count: u32, max_step: u8, max_deposit: u64 },
+    ReleasePaymentLog { account: u32, page_count: u32, max_step: u8 },
+    CancelPayments,
+    ImportPayments { terms_hashes: Vec<ShortHash> },
+    ApproveCapacity(Box<CapacityApproval>),
+    SetRegistrar { wallet: u32, is_registrar: bool },
+    RestrictOpening { is_opening_restricted: bool },
 }
 
 impl Instruction {
+    /// Returns the highest tag above 36 inside an `atomic_batch`, or 0.
+    #[inline]
+    fn find_nested_timed_tag(&self) -> u8 {
+        let Self::AtomicBatch(instructions) = self else { return 0 };
+        let get_tag = |instruction: &Self| match instruction {
+            Self::PlaceExpiringOrder { expiry, .. } if expiry.is_timed => 39,
+            Self::ScheduleCancel { deadline, .. } if deadline.is_timed => 40,
+            _ => 0,
+        };
+        instructions.iter().map(get_tag).max().unwrap_or(0)
+    }
+
+    /// Whether the instruction is a validator's approval, which cannot be executed without the genesis.
+    pub(crate) fn is_approval(&self) -> bool {
+        matches!(self, Self::ApproveChange(_) | Self::ApproveCapacity(_))
+    }
+
     /// Returns the instruction's `market` field.
     pub fn find_market(&self) -> Option<u32> {
         use Instruction::*;
@@ -136,12 +172,15 @@ pub struct Transaction {
     /// Whether the first cosigner pays the fee.
     pub is_sponsored: bool,
     pub nonce: u64,
-    pub expiry_slot: u64,
+    /// `expiry_slot`, or from transaction version 5 `deadline_ms`.
+    pub expiry: Deadline,
     pub fee: u64,
     pub fee_account: u32,
     /// Whether everything that the instruction must declare is declared.
     pub is_declared: bool,
     pub instruction: Instruction,
+    /// `None` if the transaction has no temporary sequence, payment id or attachment.
+    pub envelope: Option<Box<Envelope>>,
 }
 
 /// A transaction with the fields that execution does not keep.
@@ -159,6 +198,8 @@ pub struct TransactionView<'a> {
     /// 0 below transaction version 3, like `reserved_nonce_count`.
     pub salt: u32,
     pub reserved_nonce_count: u16,
+    /// Empty without an attachment.
+    pub ciphertext: &'a [u8],
     /// The entry's bytes after `instruction_tag`.
     instruction_fields: &'a [u8],
 }
@@ -168,7 +209,8 @@ impl<'a> TransactionView<'a> {
     #[inline]
     pub(crate) fn is_defined_by(&self, rules: &Rules) -> bool {
         self.version <= rules.max_transaction_version
-            && self.instruction_tag <= rules.max_instruction_tag
+            && self.instruction_tag.max(self.transaction.instruction.find_nested_timed_tag())
+                <= rules.max_instruction_tag
             && self.reference.len() <= rules.max_reference_bytes
             && (rules.has_fill_or_kill || !self.transaction.is_fill_or_kill())
     }
@@ -192,20 +234,30 @@ impl<'a> TransactionView<'a> {
     #[inline]
     pub fn decode(entry: &'a [u8]) -> Option<Self> {
         let cursor = &mut Cursor(entry);
-        let version = cursor.read_u8().filter(|version| matches!(version, 1..=4))?;
-        let is_sponsored = matches!(version, 2 | 4);
+        let version = cursor.read_u8().filter(|version| matches!(version, 1..=6))?;
+        let is_sponsored = matches!(version, 2 | 4 | 6);
         let wallet = cursor.read_u32()?;
-        let (nonce, expiry_slot, fee) = (cursor.read_u64()?, cursor.read_u64()?, cursor.read_u64()?);
+        let (nonce, expiry, fee) =
+            (cursor.read_u64()?, read_deadline(cursor, version > 4)?, cursor.read_u64()?);
         let fee_account = cursor.read_u32()?;
         let mut cosigners =
             cursor.read_list(31, |cursor| Some(Signer { wallet: cursor.read_u32()?, key: [0; 32] }))?;
         let (writes, reads) = (read_resources(cursor)?, read_resources(cursor)?);
-        let (&instruction_tag, instruction_fields) = cursor.0.split_first()?;
+        let (instruction_start, (&instruction_tag, instruction_fields)) = (cursor.0, cursor.0.split_first()?);
         let instruction = read_instruction(cursor)?;
-        let has_reference = matches!(instruction_tag, 1 | 2 | 15 | 21 | 35);
+        let has_reference = matches!(instruction_tag, 1 | 2 | 15 | 21 | 35 | 37 | 41 | 42);
         let reference = if has_reference { read_reference(cursor)? } else { &[] };
+        let instruction_bytes = &instruction_start[..instruction_start.len() - cursor.0.len()];
         let (salt, reserved_nonce_count) =
             if version > 2 { (cursor.read_u32()?, u16::from_le_bytes(cursor.read_array()?)) } else { (0, 0) };
+        let (mut envelope, ciphertext) = match version {
+            // Three zero bytes are an empty envelope.
+            5.. if !cursor.0.starts_with(&[0; 3]) => read_envelope(cursor, instruction_tag, &instruction)?,
+            // These instructions need a payment id.
+            _ if matches!(instruction_tag, 41 | 47 | 48) => return None,
+            5.. => (None, &cursor.read_bytes(3)?[..0]),
+            _ => (None, &[][..]),
+        };
         let body = &entry[..entry.len() - cursor.0.len()];
         let sender = Signer { wallet, key: cursor.read_array()? };
         cursor.read_bytes(64)?;
@@ -219,6 +271,9 @@ impl<'a> TransactionView<'a> {
         {
             return None;
         }
+        if let Some(envelope) = &mut envelope {
+            envelope.compute_hashes(&sender.key, &instruction, instruction_bytes);
+        }
         let is_declared =
             Declarations { wallet, fee_account, writes, reads }.covers_instruction(&instruction);
         let transaction = Transaction {
@@ -226,11 +281,12 @@ impl<'a> TransactionView<'a> {
             cosigners,
             is_sponsored,
             nonce,
-            expiry_slot,
+            expiry,
             fee,
             fee_account,
             is_declared,
             instruction,
+            envelope,
         };
         Some(Self {
             transaction,
@@ -242,12 +298,41 @@ impl<'a> TransactionView<'a> {
             version,
             salt,
             reserved_nonce_count,
+            ciphertext,
             instruction_fields,
         })
     }
 }
 
 impl Transaction {
+    /// Returns the temporary sequence.
+    #[inline]
+    pub fn find_sequence(&self) -> Option<&Sequence> {
+        self.envelope.as_ref()?.sequence.as_ref()
+    }
+
+    /// Returns the payment ids with their terms.
+    #[inline]
+    pub fn get_payments(&self) -> &[Payment] {
+        self.envelope.as_ref().map_or(&[], |envelope| &envelope.payments)
+    }
+
+    #[inline]
+    pub(crate) fn uses_payment_log(&self) -> bool {
+        !self.get_payments().is_empty()
+            || matches!(
+                self.instruction,
+                Instruction::ReservePaymentLog { .. } | Instruction::ReleasePaymentLog { .. }
+            )
+    }
+
+    /// Whether the transaction has a payment id or an attachment.
+    pub(crate) fn has_payment_fields(&self) -> bool {
+        self.envelope
+            .as_ref()
+            .is_some_and(|envelope| !envelope.payments.is_empty() || envelope.attachment.is_some())
+    }
+
     pub fn count_signers(&self) -> usize {
         1 + self.cosigners.len()
     }
@@ -290,8 +375,27 @@ fn read_leg(cursor: &mut Cursor) -> Option<Leg> {
     Some(Leg { from: cursor.read_u32()?, to: cursor.read_u32()?, amount: cursor.read_u64()? })
 }
 
+#[inline(never)]
+fn read_envelope<'a>(
+    cursor: &mut Cursor<'a>,
+    tag: u8,
+    instruction: &Instruction,
+) -> Option<(Option<Box<Envelope>>, &'a [u8])> {
+    let (envelope, ciphertext) = Envelope::read_fields(cursor)?;
+    envelope.has_valid_id_count(tag, instruction).then(|| (Some(envelope.into()), ciphertext))
+}
+
 #[inline]
-fn read_reference<'a>(cursor: &mut Cursor<'a>) -> Option<&'a [u8]> {
+fn read_deadline(cursor: &mut Cursor, is_timed: bool) -> Option<Deadline> {
+    Some(Deadline { is_timed, value: cursor.read_u64()? })
+}
+
+pub(crate) fn read_reason(cursor: &mut Cursor) -> Option<[u8; 4]> {
+    cursor.read_array().filter(|reason| reason.iter().all(|byte| matches!(byte, b'A'..=b'Z' | b'0'..=b'9')))
+}
+
+#[inline]
+pub(crate) fn read_reference<'a>(cursor: &mut Cursor<'a>) -> Option<&'a [u8]> {
     let length = cursor.read_bounded(64)?;
     cursor.read_bytes(length.into())
 }
@@ -314,7 +418,7 @@ fn read_payments<'a, T>(
 fn read_batched_instruction<'a>(cursor: &mut Cursor<'a>) -> Option<(Instruction, &'a [u8])> {
     match cursor.0.first()? {
         1 => Some((read_instruction(cursor)?, read_reference(cursor)?)),
-        9..=14 | 27 | 28 => Some((read_instruction(cursor)?, &[])),
+        9..=14 | 27 | 28 | 39 | 40 => Some((read_instruction(cursor)?, &[])),
         _ => None,
     }
 }
@@ -382,8 +486,14 @@ fn read_instruction(cursor: &mut Cursor) -> Option<Instruction> {
         11 => PlaceOrder(read_new_order(cursor, true)?),
         12 => CancelOrder { market: cursor.read_u32()?, client_order_id: cursor.read_u64()? },
         13 => ReplaceQuotes { market: cursor.read_u32()?, quotes: cursor.read_list(32, read_quote)? },
-        14 => ScheduleCancel { market: cursor.read_u32()?, cancel_at_slot: cursor.read_u64()? },
-        15 => PlaceHold { leg: read_leg(cursor)?, expiry_slot: cursor.read_u64()? },
+        tag @ (14 | 40) => {
+            ScheduleCancel { market: cursor.read_u32()?, deadline: read_deadline(cursor, tag == 40)? }
+        }
+        tag @ (15 | 37 | 41) => PlaceHold {
+            leg: read_leg(cursor)?,
+            expiry: read_deadline(cursor, tag != 15)?,
+            has_terms: tag == 41,
+        },
         tag @ (16 | 21 | 35) => CaptureHold {
             hold: read_hold_key(cursor)?,
             amount: cursor.read_u64()?,
@@ -415,9 +525,9 @@ fn read_instruction(cursor: &mut Cursor) -> Option<Instruction> {
             client_order_id: cursor.read_u64()?,
             quantity: cursor.read_u64()?,
         },
-        28 => PlaceExpiringOrder {
+        tag @ (28 | 39) => PlaceExpiringOrder {
             order: Box::new(read_new_order(cursor, false)?),
-            expiry_slot: cursor.read_u64()?,
+            expiry: read_deadline(cursor, tag == 39)?,
         },
         29 => GrantTradeKey { key: cursor.read_array()? },
         30 => RevokeTradeKey { key: cursor.read_array()? },
@@ -430,12 +540,35 @@ fn read_instruction(cursor: &mut Cursor) -> Option<Instruction> {
         33 => AtomicBatch(
             cursor.read_list(MAX_BATCH_INSTRUCTIONS, |cursor| Some(read_batched_instruction(cursor)?.0))?,
         ),
-        34 => ExtendHold {
+        tag @ (34 | 38) => ExtendHold {
             hold: read_hold_key(cursor)?,
             added_amount: cursor.read_u64()?,
-            expiry_slot: cursor.read_u64()?,
+            expiry: read_deadline(cursor, tag == 38)?,
         },
         36 => SetMarketStatus { market: cursor.read_u32()?, is_cancel_only: cursor.read_bool()? },
+        42 => AcceptHold { hold: read_hold_key(cursor)?, terms_hash: cursor.read_array()? },
+        43 => RejectHold {
+            hold: read_hold_key(cursor)?,
+            terms_hash: cursor.read_array()?,
+            reason: read_reason(cursor)?,
+        },
+        44 => SetAcceptance { requires_acceptance: cursor.read_bool()? },
+        45 => ReservePaymentLog {
+            account: cursor.read_u32()?,
+            page_count: cursor.read_u32()?,
+            max_step: cursor.read_u8()?,
+            max_deposit: cursor.read_u64()?,
+        },
+        46 => ReleasePaymentLog {
+            account: cursor.read_u32()?,
+            page_count: cursor.read_u32()?,
+            max_step: cursor.read_u8()?,
+        },
+        47 => CancelPayments,
+        48 => ImportPayments { terms_hashes: cursor.read_list(u8::MAX, Cursor::read_array)? },
+        49 => ApproveCapacity(read_capacity_approval(cursor)?),
+        50 => SetRegistrar { wallet: cursor.read_u32()?, is_registrar: cursor.read_bool()? },
+        51 => RestrictOpening { is_opening_restricted: cursor.read_bool()? },
         _ => return None,
     };
     Some(instruction)
@@ -472,7 +605,11 @@ impl Declarations<'_> {
     fn covers_instruction(&self, instruction: &Instruction) -> bool {
         use Instruction::*;
         match *instruction {
-            Noop | RotateKey { .. } | SetTradeKey { .. } => true,
+            Noop | RotateKey { .. } | SetTradeKey { .. } | CancelPayments | ImportPayments { .. } => true,
+            ReservePaymentLog { account, .. } | ReleasePaymentLog { account, .. } => {
+                self.can_write(REGISTRY, 0) && self.can_write(ACCOUNT, account)
+            }
+            SetRegistrar { wallet, .. } => self.can_write(REGISTRY, 0) && self.can_write(WALLET, wallet),
             Transfer(leg) => self.can_write_accounts([leg.from, leg.to]),
             TransferBatch { from, .. } => self.can_write(ACCOUNT, from),
             AtomicBatch(ref instructions) => instructions.iter().all(|part| self.covers_instruction(part)),
@@ -484,6 +621,9 @@ impl Declarations<'_> {
             | CreateAsset { .. }
             | CreateMarket { .. }
             | ApproveChange(_)
+            | ApproveCapacity(_)
+            | SetAcceptance { .. }
+            | RestrictOpening { .. }
             | SetGuardians { .. }
             | GrantTradeKey { .. }
             | RevokeTradeKey { .. } => self.can_write(REGISTRY, 0),
@@ -513,10 +653,11 @@ impl Declarations<'_> {
             | ScheduleCancel { market, .. } => self.can_write(MARKET, market),
             PlaceHold { leg: Leg { from, to, .. }, .. }
             | ExtendHold { hold: HoldKey { from, to, .. }, .. }
+            | RejectHold { hold: HoldKey { from, to, .. }, .. }
             | VoidHold { hold: HoldKey { from, to, .. } } => {
                 self.can_write(HOLDS, 0) && self.can_write(ACCOUNT, from) && self.can_read(ACCOUNT, to)
             }
-            CaptureHold { hold, .. } => {
+            CaptureHold { hold, .. } | AcceptHold { hold, .. } => {
                 self.can_write(HOLDS, 0) && self.can_write_accounts([hold.from, hold.to])
             }
         }

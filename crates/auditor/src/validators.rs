@@ -7,6 +7,7 @@ use bytemuck::{Pod, Zeroable};
 use serde::Deserialize;
 
 use crate::cursor::Cursor;
+use crate::records::Capacity;
 use crate::{Hash, hash_parts};
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Eq)]
@@ -173,6 +174,50 @@ pub(crate) fn read_approval(cursor: &mut Cursor) -> Option<Box<ChangeApproval>> 
             members: cursor.read_list(16, read_member)?,
         },
         change_bytes: bytes[..bytes.len() - cursor.0.len()].to_vec(),
+        validator: cursor.read_u16()?,
+        signature: cursor.read_array()?,
+    }))
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CapacityChange {
+    pub set_number: u32,
+    pub number: u32,
+    pub proposal_slot: u64,
+    pub capacity: Capacity,
+}
+
+impl CapacityChange {
+    /// Returns the digest that a validator signs.
+    pub fn compute_digest(&self, chain_id: &Hash) -> Hash {
+        let (numbers, slot) = ([self.set_number, self.number], self.proposal_slot.to_le_bytes());
+        hash_parts(&[
+            b"mesa-capacity",
+            chain_id,
+            bytemuck::bytes_of(&numbers),
+            &slot,
+            bytemuck::bytes_of(&self.capacity),
+        ])
+    }
+}
+
+/// The fields of `approve_capacity`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CapacityApproval {
+    pub change: CapacityChange,
+    pub validator: u16,
+    pub signature: [u8; 64],
+}
+
+#[cold]
+pub(crate) fn read_capacity_approval(cursor: &mut Cursor) -> Option<Box<CapacityApproval>> {
+    Some(Box::new(CapacityApproval {
+        change: CapacityChange {
+            set_number: cursor.read_u32()?,
+            number: cursor.read_u32()?,
+            proposal_slot: cursor.read_u64()?,
+            capacity: bytemuck::cast(cursor.read_array::<24>()?),
+        },
         validator: cursor.read_u16()?,
         signature: cursor.read_array()?,
     }))

@@ -85,11 +85,7 @@ fn compare_delta(delta: &StateDelta, audit: &Audit) -> Result<(), String> {
     let mut tables = UncomparedTables(audit.result.iter_changes().collect());
     macro_rules! compare_global_tables {
         ($(($variant:ident, $field:ident, $record:ty, $snapshot_version:literal))*) => {
-            $(match (to_auditor_table(TableId::$variant), delta.$field.0.first()) {
-                (Some(table), _) => tables.compare_table(table, &delta.$field)?,
-                (None, Some(_)) => return Err(format!("a delta with table {:?}, which the auditor lacks", TableId::$variant)),
-                (None, None) => {}
-            })*
+            $(tables.compare_table(to_auditor_table(TableId::$variant), &delta.$field)?;)*
         };
     }
     mesa_types::list_global_tables!(compare_global_tables);
@@ -114,16 +110,21 @@ fn compare_delta(delta: &StateDelta, audit: &Audit) -> Result<(), String> {
     })
 }
 
-/// Returns the auditor's name of `table`, unless it does not implement that.
-pub(crate) fn to_auditor_table(table: TableId) -> Option<Table> {
+/// Returns the auditor's name of `table`.
+pub(crate) fn to_auditor_table(table: TableId) -> Table {
     match table {
-        TableId::Wallets => Some(Table::Wallets),
-        TableId::Accounts => Some(Table::Accounts),
-        TableId::Assets => Some(Table::Assets),
-        TableId::Holds => Some(Table::Holds),
-        TableId::Policies => Some(Table::Policies),
-        TableId::TradeSequences => Some(Table::TradeSequences),
-        _ => None,
+        TableId::Wallets => Table::Wallets,
+        TableId::Accounts => Table::Accounts,
+        TableId::Assets => Table::Assets,
+        TableId::Holds => Table::Holds,
+        TableId::Policies => Table::Policies,
+        TableId::TradeSequences => Table::TradeSequences,
+        TableId::Limits => Table::Limits,
+        TableId::HoldTerms => Table::HoldTerms,
+        TableId::TemporarySequences => Table::TemporarySequences,
+        TableId::PaymentLogs => Table::PaymentLogs,
+        TableId::PaymentPages => Table::PaymentPages,
+        TableId::PaymentRecords => Table::PaymentRecords,
     }
 }
 

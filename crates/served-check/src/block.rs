@@ -60,6 +60,15 @@ fn get_event_length(event: Event) -> usize {
         Event::HoldClosed { .. } => 25,
         Event::AccountFrozen { .. } | Event::MarketStatusSet { .. } => 5,
         Event::SeatFrozen { .. } => 13,
+        Event::AcceptanceRequested { .. } => 36,
+        Event::HoldRejected { .. } => 20,
+        Event::AcceptanceSet { .. } | Event::RegistrarSet { .. } => 5,
+        Event::GuardiansChanged { .. } => 9,
+        Event::PaymentRecorded { .. } => 54,
+        Event::PaymentRepeated { .. } => 22,
+        Event::PaymentLogResized { .. } => 24,
+        Event::CapacitySet { .. } => 4,
+        Event::OpeningRestricted { .. } => 1,
     }
 }
 

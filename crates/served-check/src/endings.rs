@@ -171,7 +171,7 @@ impl Reference {
             id: TransactionId(blake3::keyed_hash(&self.chain_id, body).into()),
             wallet: WalletId(transaction.sender.wallet),
             nonce: transaction.nonce,
-            expiry_slot: Slot(transaction.expiry_slot),
+            expiry_slot: Slot(transaction.expiry.value),
         };
         Some(Submission { sequence, stream_id: 0, key })
     }

@@ -40,28 +40,29 @@ pub(crate) fn encode_market(id: usize, market: &Market) -> Value {
 }
 
 pub(crate) fn encode_hold(hold: &Hold) -> Value {
-    json!({"from": hold.from, "to": hold.to, "holdId": hold.hold_id, "amount": hold.amount.to_string(),
-        "expirySlot": hold.expiry_slot})
+    let expiry = hold.get_expiry();
+    json!({"from": hold.get_from(), "to": hold.get_to(), "holdId": hold.hold_id, "amount": hold.amount.to_string(),
+        (if expiry.is_timed { "deadlineMs" } else { "expirySlot" }): expiry.value})
 }
 
 pub(crate) fn encode_seat(seat: &Seat) -> Value {
     json!({"baseFree": seat.base.free.to_string(), "baseLocked": seat.base.locked.to_string(),
         "quoteFree": seat.quote.free.to_string(), "quoteLocked": seat.quote.locked.to_string(),
         "isBaseFrozen": encode_flag(seat.is_base_frozen != 0), "isQuoteFrozen": encode_flag(seat.is_quote_frozen != 0),
-        "cancelAtSlot": Some(seat.cancel_at_slot).filter(|slot| *slot != 0)})
+        "cancelAtSlot": Some(seat.get_cancel_deadline().value).filter(|slot| *slot != 0)})
 }
 
 pub(crate) fn encode_order(order: &Order) -> Value {
-    json!({"clientOrderId": order.client_order_id.to_string(), "side": encode_side(order.side),
+    json!({"clientOrderId": order.client_order_id.to_string(), "side": encode_side(order.get_side()),
         "price": order.price.to_string(), "quantity": order.quantity.to_string(), "sequence": order.sequence,
-        "expirySlot": Some(order.get_expiry_slot()).filter(|slot| *slot != 0)})
+        "expirySlot": Some(order.get_expiry().value).filter(|slot| *slot != 0)})
 }
 
 /// Returns the best `depth` levels of each side of a market's order table.
 pub(crate) fn encode_book(orders: &[Order], depth: usize) -> Value {
     let mut sides: [BTreeMap<u64, u128>; 2] = Default::default();
     for order in orders.iter().filter(|order| order.quantity > 0) {
-        *sides[usize::from(order.side)].entry(order.price).or_default() += u128::from(order.quantity);
+        *sides[usize::from(order.get_side())].entry(order.price).or_default() += u128::from(order.quantity);
     }
     let encode_level =
         |(price, lots): (&u64, &u128)| json!({"price": price.to_string(), "quantity": lots.to_string()});
@@ -104,6 +105,42 @@ pub(crate) fn encode_event(event: Event) -> Value {
         Event::MarketStatusSet { market, is_cancel_only } => {
             ("market_status_set", json!({"market": market, "isCancelOnly": is_cancel_only}))
         }
+        Event::HoldPlaced(hold) if hold.get_expiry().is_timed => ("timed_hold_placed", encode_hold(&hold)),
+        Event::HoldChanged(hold) if hold.get_expiry().is_timed => ("timed_hold_changed", encode_hold(&hold)),
+        Event::AcceptanceRequested { from, to, hold_id, terms_hash } => (
+            "acceptance_requested",
+            json!({"from": from, "to": to, "holdId": hold_id, "termsHash": hex::encode(terms_hash)}),
+        ),
+        Event::HoldRejected { from, to, hold_id, reason } => (
+            "hold_rejected",
+            json!({"from": from, "to": to, "holdId": hold_id, "reason": String::from_utf8_lossy(&reason)}),
+        ),
+        Event::AcceptanceSet { wallet, requires_acceptance } => {
+            ("acceptance_set", json!({"wallet": wallet, "requiresAcceptance": requires_acceptance}))
+        }
+        Event::GuardiansChanged { wallet, guardian, is_added } => {
+            ("guardians_changed", json!({"wallet": wallet, "guardian": guardian, "isAdded": is_added}))
+        }
+        Event::PaymentRecorded { wallet, index, payment_id, terms_hash, code } => (
+            "payment_recorded",
+            json!({"wallet": wallet, "index": index, "paymentId": hex::encode(payment_id),
+                "termsHash": hex::encode(terms_hash), "code": mesa_auditor::get_code_name(code)}),
+        ),
+        Event::PaymentRepeated { wallet, index, height, code } => (
+            "payment_repeated",
+            json!({"wallet": wallet, "index": index, "height": height, "code": mesa_auditor::get_code_name(code)}),
+        ),
+        Event::PaymentLogResized { wallet, page_count, first_index, deposit } => (
+            "payment_log_resized",
+            json!({"wallet": wallet, "pageCount": page_count, "firstIndex": first_index, "deposit": deposit.to_string()}),
+        ),
+        Event::CapacitySet { number } => ("capacity_set", json!({"number": number})),
+        Event::RegistrarSet { wallet, is_registrar } => {
+            ("registrar_set", json!({"wallet": wallet, "isRegistrar": is_registrar}))
+        }
+        Event::OpeningRestricted { is_opening_restricted } => {
+            ("opening_restricted", json!({"isOpeningRestricted": is_opening_restricted}))
+        }
         Event::HoldChanged(hold) => ("hold_changed", encode_hold(&hold)),
         Event::HoldPlaced(hold) => ("hold_placed", encode_hold(&hold)),
         Event::HoldClosed { from, to, hold_id, amount, reason } => {
@@ -140,9 +177,10 @@ pub(crate) fn get_posted_account(event: &Event) -> Option<u32> {
 pub(crate) fn get_concerned_accounts(event: &Event) -> [Option<u32>; 2] {
     match *event {
         Event::AccountOpened { account, .. } | Event::AccountFrozen { account, .. } => [Some(account), None],
-        Event::HoldPlaced(Hold { from, to, .. })
-        | Event::HoldChanged(Hold { from, to, .. })
-        | Event::HoldClosed { from, to, .. } => [Some(from), Some(to)],
+        Event::HoldPlaced(hold) | Event::HoldChanged(hold) => [Some(hold.get_from()), Some(hold.get_to())],
+        Event::HoldClosed { from, to, .. }
+        | Event::AcceptanceRequested { from, to, .. }
+        | Event::HoldRejected { from, to, .. } => [Some(from), Some(to)],
         _ => [get_posted_account(event), None],
     }
 }

@@ -18,7 +18,7 @@ const MAX_DECODED_PER_SHAPE: u8 = 32;
 /// Larger blocks are classified at random, with a probability that falls with the square of their size.
 const CLASSIFIED_RECEIPT_BYTES: u64 = 256 << 10;
 const SHAPE_COUNT: usize = 1021;
-const CLASSES_PER_PROPERTY: usize = 352;
+const CLASSES_PER_PROPERTY: usize = 34 * 16;
 
 /// A kind is a property with one of its classes. A receipt has several kinds.
 #[derive(Clone, Copy)]
@@ -60,7 +60,9 @@ pub(crate) fn classify_event(event: &Event) -> (usize, usize, u64) {
         Event::OrderPlaced(order) => classify_order(7, order, order.quantity),
         Event::OrderCancelled(order) => classify_order(8, order, order.quantity),
         Event::Fill { order, remaining } => classify_order(9, order, *remaining),
-        Event::HoldPlaced(hold) => (10, usize::from(hold.from == hold.to), hold.amount),
+        Event::HoldPlaced(hold) if hold.get_expiry().is_timed => (22, 0, hold.amount),
+        Event::HoldChanged(hold) if hold.get_expiry().is_timed => (23, 0, hold.amount),
+        Event::HoldPlaced(hold) => (10, usize::from(hold.get_from() == hold.get_to()), hold.amount),
         Event::HoldClosed { amount, reason, .. } => (11, usize::from(*reason), *amount),
         Event::SetScheduled { start_slot, .. } => (12, 0, *start_slot),
         Event::AccountFrozen { is_frozen, .. } => (13, usize::from(*is_frozen), 0),
@@ -72,6 +74,16 @@ pub(crate) fn classify_event(event: &Event) -> (usize, usize, u64) {
         Event::InstructionStarted { .. } => (19, 0, 0),
         Event::HoldChanged(hold) => (20, 0, hold.amount),
         Event::MarketStatusSet { is_cancel_only, .. } => (21, usize::from(*is_cancel_only), 0),
+        Event::AcceptanceRequested { hold_id, .. } => (24, 0, *hold_id),
+        Event::HoldRejected { hold_id, .. } => (25, 0, *hold_id),
+        Event::AcceptanceSet { requires_acceptance, .. } => (26, usize::from(*requires_acceptance), 0),
+        Event::GuardiansChanged { is_added, .. } => (27, usize::from(*is_added), 0),
+        Event::PaymentRecorded { index, code, .. } => (28, usize::from(*code == 0), *index),
+        Event::PaymentRepeated { index, code, .. } => (29, usize::from(*code == 0), *index),
+        Event::PaymentLogResized { deposit, .. } => (30, 0, *deposit),
+        Event::CapacitySet { .. } => (31, 0, 0),
+        Event::RegistrarSet { is_registrar, .. } => (32, usize::from(*is_registrar), 0),
+        Event::OpeningRestricted { is_opening_restricted } => (33, usize::from(*is_opening_restricted), 0),
     }
 }
 
@@ -100,7 +112,7 @@ fn visit_kinds(
     let is_special = match &transaction.instruction {
         Instruction::Transfer(leg) => leg.from == leg.to,
         Instruction::PlaceOrder(order) => order.funding_accounts.is_some(),
-        Instruction::ScheduleCancel { cancel_at_slot, .. } => *cancel_at_slot == 0,
+        Instruction::ScheduleCancel { deadline, .. } => deadline.value == 0,
         Instruction::SetTradeKey { key } => *key == [0; 32],
         _ => false,
     };

@@ -79,6 +79,9 @@ impl Targets {
             match event {
                 Event::WalletOpened { wallet }
                 | Event::AccountOpened { wallet, .. }
+                | Event::AcceptanceSet { wallet, .. }
+                | Event::GuardiansChanged { wallet, .. }
+                | Event::RegistrarSet { wallet, .. }
                 | Event::WalletRecovered { wallet } => targets.wallets.push(wallet),
                 Event::AssetCreated { .. } | Event::MarketCreated { .. } | Event::MarketStatusSet { .. } => {
                     targets.has_registry = true
@@ -90,9 +93,12 @@ impl Targets {
                 | Event::Fill { order, .. } => {
                     targets.seats.push((order.market, order.wallet));
                 }
-                Event::HoldPlaced(Hold { from, to, .. })
-                | Event::HoldChanged(Hold { from, to, .. })
-                | Event::HoldClosed { from, to, .. } => targets.hold_accounts.extend([from, to]),
+                Event::HoldPlaced(hold) | Event::HoldChanged(hold) => {
+                    targets.hold_accounts.extend([hold.get_from(), hold.get_to()])
+                }
+                Event::HoldClosed { from, to, .. }
+                | Event::AcceptanceRequested { from, to, .. }
+                | Event::HoldRejected { from, to, .. } => targets.hold_accounts.extend([from, to]),
                 Event::AccountFrozen { account, .. } => targets.accounts.push(account),
                 Event::SeatFrozen { market, wallet, .. } => targets.seats.push((market, wallet)),
                 Event::Fee(_)
@@ -100,6 +106,11 @@ impl Targets {
                 | Event::Credit(_)
                 | Event::SetScheduled { .. }
                 | Event::PaymentFailed { .. }
+                | Event::PaymentRecorded { .. }
+                | Event::PaymentRepeated { .. }
+                | Event::PaymentLogResized { .. }
+                | Event::CapacitySet { .. }
+                | Event::OpeningRestricted { .. }
                 | Event::InstructionStarted { .. } => {}
             }
         }
@@ -128,7 +139,7 @@ impl Targets {
         Some(Self {
             hold_accounts: hold
                 .into_iter()
-                .flat_map(|hold| [hold.from, hold.to])
+                .flat_map(|hold| [hold.get_from(), hold.get_to()])
                 .chain([accounts[0]])
                 .collect(),
             seats: seated_wallets.map(|wallet| (market, wallet)).collect(),
@@ -158,7 +169,7 @@ impl Targets {
         let written = hold_changes.choose(random).and_then(|bytes| draw_record::<Hold>(bytes));
         let live = window.iter_live_holds(height).and_then(|holds| holds.choose(random));
         for hold in written.into_iter().filter(|hold| hold.amount > 0).chain(live) {
-            targets.hold_accounts.push(if random.random() { hold.from } else { hold.to });
+            targets.hold_accounts.push(if random.random() { hold.get_from() } else { hold.get_to() });
         }
         targets
     }

@@ -71,7 +71,7 @@ fn compare_live_holds(auditor: &Auditor, window: &Window) -> Option<usize> {
     expected.retain(|hold| hold.amount > 0);
     let mut actual = Vec::from_iter(window.iter_live_holds(window.get_tip_height())?);
     for holds in [&mut actual, &mut expected] {
-        holds.sort_by_key(|hold| (hold.from, hold.hold_id));
+        holds.sort_by_key(|hold| (hold.get_from(), hold.hold_id));
     }
     assert_eq!(actual, expected);
     Some(actual.len())

@@ -4,10 +4,12 @@ use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
 
+use super::deadlines::{is_past, is_reached};
 use super::priority::{Assertions, Rank};
 use super::{Execution, Summaries, Verdict, ensure_invariant, violate_invariant};
+use crate::block::BlockHeader;
 use crate::events::OrderEvent;
-use crate::records::{BUY, Market, Order, SELL, Seat, is_vacant};
+use crate::records::{BUY, Deadline, Market, Order, SELL, Seat, is_vacant};
 use crate::rules::Rules;
 use crate::state::BookChanges;
 
@@ -18,7 +20,7 @@ pub struct ExpectedSeat {
     pub order_count: u32,
     /// The frozen flags, in the order of `free`.
     pub frozen_flags: [u8; 2],
-    pub cancel_at_slot: u64,
+    pub cancel_deadline: Deadline,
     /// False until the deposit that appends it.
     pub exists: bool,
 }
@@ -31,8 +33,8 @@ impl ExpectedSeat {
             index,
             free,
             frozen_flags,
-            order_count: seat.order_count.into(),
-            cancel_at_slot: seat.cancel_at_slot,
+            order_count: seat.get_order_count().into(),
+            cancel_deadline: seat.get_cancel_deadline(),
             exists: true,
         }
     }
@@ -150,9 +152,8 @@ impl<'a> ExpectedBook<'a> {
 
     #[inline]
     pub fn is_suspended(&mut self, wallet: u32) -> Verdict<bool> {
-        let cancel_at_slot = self.get_seat(wallet)?.cancel_at_slot;
-        Ok(self.get_rules().has_suspension
-            && (1..=self.execution.block.header.slot).contains(&cancel_at_slot))
+        let deadline = self.get_seat(wallet)?.cancel_deadline;
+        Ok(self.get_rules().has_suspension && is_reached(self.get_header(), deadline))
     }
 
     /// Returns the number of orders that rest now.
@@ -209,7 +210,7 @@ impl<'a> ExpectedBook<'a> {
 
     /// Follows `order_placed`.
     #[inline]
-    pub fn add_order(&mut self, event: OrderEvent, expiry_slot: u64) -> Verdict {
+    pub fn add_order(&mut self, event: OrderEvent, expiry: Deadline) -> Verdict {
         let OrderEvent { wallet, client_order_id, side, price, quantity, .. } = event;
         self.check_trading(&event)?;
         let requirement = self.get_amounts(price, quantity)?[usize::from(side)];
@@ -218,30 +219,30 @@ impl<'a> ExpectedBook<'a> {
         seat.order_count += 1;
         let (seat, sequence) = (seat.index, self.market.take_sequence());
         self.assert_best(side ^ 1, Rank::from_limit(price));
-        let expiry_slot_bytes = Order::encode_expiry_slot(expiry_slot);
-        let order =
-            Order { price, quantity, sequence, client_order_id, seat, wallet, side, expiry_slot_bytes };
+        let side_and_expiry = Order::pack_fields(side, expiry);
+        let order = Order { price, quantity, sequence, client_order_id, seat, wallet, side_and_expiry };
         let resting = RestingOrder { order, first_assertion: self.assertions[usize::from(side)].get_count() };
         let is_unique = self.orders.insert((wallet, client_order_id), resting).is_none();
         ensure_invariant!(8, is_unique, "{event:?} repeats the id of a resting order");
         Ok(())
     }
 
-    pub fn get_slot(&self) -> u64 {
-        self.execution.block.header.slot
+    pub fn get_header(&self) -> &'a BlockHeader {
+        &self.execution.block.header
     }
 
-    /// Returns the `expiry_slot` of the order that `event` names, or 0 if the block did not change such an order.
-    pub fn get_expiry_slot(&self, event: &OrderEvent) -> u64 {
+    /// Returns the deadline of the order that `event` names, or none if the block did not change such an order.
+    pub fn get_expiry(&self, event: &OrderEvent) -> Deadline {
         self.orders
             .get(&(event.wallet, event.client_order_id))
-            .map_or(0, |resting| resting.order.get_expiry_slot())
+            .map_or(Deadline::NONE, |resting| resting.order.get_expiry())
     }
 
     /// Whether the order that `event` names is stale, and so must not be filled.
     #[inline]
     pub fn is_stale(&mut self, event: &OrderEvent) -> Verdict<bool> {
-        let is_expired = (1..self.get_slot()).contains(&self.get_expiry_slot(event));
+        let expiry = self.get_expiry(event);
+        let is_expired = expiry.value != 0 && is_past(self.get_header(), expiry);
         Ok(is_expired || (self.get_rules().are_suspended_orders_stale && self.is_suspended(event.wallet)?))
     }
 
@@ -255,7 +256,7 @@ impl<'a> ExpectedBook<'a> {
         let RestingOrder { order, first_assertion } = entry.get_mut();
         ensure_invariant!(
             8,
-            (event.market, event.side, event.price) == (self.id, order.side, order.price)
+            (event.market, event.side, event.price) == (self.id, order.get_side(), order.price)
                 && event.quantity.checked_add(remaining) == Some(order.quantity),
             "{event:?} with {remaining} lots remaining differs from {order:?}"
         );
@@ -278,7 +279,8 @@ impl<'a> ExpectedBook<'a> {
         ensure_invariant!(8, market == self.market, "market {id} is {market:?}, expected {:?}", self.market);
         for expected in self.seats.values() {
             let seat = &state.books[id as usize].seats[expected.index as usize];
-            let ExpectedSeat { free, frozen_flags, .. } = ExpectedSeat::new(expected.index, seat);
+            let ExpectedSeat { free, frozen_flags, cancel_deadline, .. } =
+                ExpectedSeat::new(expected.index, seat);
             ensure_invariant!(
                 8,
                 frozen_flags == expected.frozen_flags,
@@ -290,14 +292,15 @@ impl<'a> ExpectedBook<'a> {
                 "{seat:?} of market {id} differs from the free quote and base funds {:?} of its events",
                 expected.free
             );
-            let has_fired = (1..=slot).contains(&expected.cancel_at_slot)
-                && seat.order_count == 0
+            let has_fired = is_reached(self.get_header(), expected.cancel_deadline)
+                && seat.get_order_count() == 0
                 && !self.get_rules().has_suspension;
             ensure_invariant!(
                 10,
-                seat.cancel_at_slot == expected.cancel_at_slot || (seat.cancel_at_slot == 0 && has_fired),
-                "market {id} has {seat:?} after slot {slot}, and its cancel_at_slot was {}",
-                expected.cancel_at_slot
+                cancel_deadline == expected.cancel_deadline
+                    || (cancel_deadline == Deadline::NONE && has_fired),
+                "market {id} has {seat:?} after slot {slot}, and its deadline was {:?}",
+                expected.cancel_deadline
             );
         }
         let (indexes, orders) = self
@@ -313,7 +316,7 @@ impl<'a> ExpectedBook<'a> {
                     resting.map(|resting| resting.order)
                 );
             };
-            self.assertions[usize::from(order.side)].check_order(order, resting.first_assertion)?;
+            self.assertions[usize::from(order.get_side())].check_order(order, resting.first_assertion)?;
             order_count += 1;
         }
         let expected = self.orders.len();

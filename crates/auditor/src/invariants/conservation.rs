@@ -46,6 +46,9 @@ pub fn check_supplies(state: &State, accounts: &Changes<Account>, changes: &Mino
             deltas[market.quote_asset as usize].funds += subtract_funds(after.quote, before.quote);
         }
     }
+    for (_, before, after) in changes.extensions.payment_logs.iter_pairs() {
+        deltas[0].funds += subtract_amount(after.deposit, before.deposit);
+    }
     for (id, before, after) in changes.assets.iter_pairs() {
         let keeps_issuer = id >= changes.assets.old_length || before.issuer == after.issuer;
         ensure_invariant!(
@@ -83,8 +86,8 @@ pub fn check_holds(accounts: &Changes<Account>, changes: &MinorChanges) -> Verdi
         }
     }
     for (_, before, after) in changes.holds.iter_pairs() {
-        *differences.entry(before.from).or_default() += i128::from(before.amount);
-        *differences.entry(after.from).or_default() -= i128::from(after.amount);
+        *differences.entry(before.get_from()).or_default() += i128::from(before.amount);
+        *differences.entry(after.get_from()).or_default() -= i128::from(after.amount);
     }
     for (id, difference) in differences {
         ensure_invariant!(
@@ -102,7 +105,7 @@ pub fn check_book(state: &State, changes: &BookChanges) -> Verdict {
     // For each seat, the change of (order count, locked base, locked quote) less that of its orders.
     let mut differences: HashMap<u32, [i128; 3]> = HashMap::default();
     for (index, before, after) in changes.seats.iter_pairs() {
-        let count_delta = subtract_amount(after.order_count.into(), before.order_count.into());
+        let count_delta = subtract_amount(after.get_order_count().into(), before.get_order_count().into());
         let base_delta = subtract_amount(after.base.locked, before.base.locked);
         differences.insert(
             index,
@@ -111,7 +114,8 @@ pub fn check_book(state: &State, changes: &BookChanges) -> Verdict {
     }
     for (index, before, after) in changes.orders.iter_pairs() {
         for (order, sign) in [(before, 1), (after, -1)].into_iter().filter(|(order, _)| !is_vacant(*order)) {
-            let (column, unit_amount) = if order.side == BUY { (2, order.price) } else { (1, lot_size) };
+            let (column, unit_amount) =
+                if order.get_side() == BUY { (2, order.price) } else { (1, lot_size) };
             let locked_amount = order.quantity.checked_mul(unit_amount).unwrap_or(0);
             let has_seat = book.seats.find_record(order.seat).is_some_and(|seat| seat.wallet == order.wallet);
             ensure_invariant!(

@@ -1,13 +1,76 @@
-//! Invariants 7 and 8 for the validator set and `min_fee`: they change only as more than 2/3 of the stake signed for.
+//! Invariants 7 and 8 for the validator set, `min_fee` and the capacities: they change only as more than 2/3 of the stake signed for.
 
 use std::sync::Arc;
 
 use super::{Execution, StateExcerpt, Verdict, ensure_invariant, expect_event, violate_invariant};
 use crate::events::{Event, Events};
 use crate::signatures::{SignedDigest, verify_signatures};
-use crate::validators::{Approval, ChangeApproval, Governance, Member, ValidatorChange, ValidatorSet};
+use crate::validators::{
+    Approval, CapacityApproval, ChangeApproval, Governance, Member, ValidatorChange, ValidatorSet,
+};
 
-/// Follows an applied `approve_change`. `expected` is the record that the earlier entries imply.
+/// Follows one validator's signature of a proposal under the set with `set_number`. Returns the governance record if over
+/// 2/3 of the stake has now approved that proposal. `expected` is the record that the earlier entries imply.
+fn follow_signature<'a>(
+    execution: Execution<&StateExcerpt>,
+    expected: &'a mut Option<Arc<Governance>>,
+    set_number: Option<u32>,
+    (validator, signature): (u16, &[u8; 64]),
+    approval: Approval,
+) -> Verdict<Option<&'a mut Governance>> {
+    let (slot, id, Approval { digest, proposal_slot }) =
+        (execution.block.header.slot, usize::from(validator), approval);
+    let genesis = execution.state.genesis.as_ref().expect("`execute_block` requires the genesis");
+    let expected =
+        Arc::make_mut(expected.get_or_insert_with(|| Governance::from_set(genesis.build_set()).into()));
+    let set = &expected.set;
+    let is_signed = set.members.get(id).is_some_and(|member| {
+        member.stake > 0 && verify_signatures(&[SignedDigest::new(&member.key, signature, 8, &digest)])[0]
+    });
+    ensure_invariant!(7, is_signed, "validator {id} did not sign the digest {}", hex::encode(digest));
+    let is_current = slot >= set.start_slot && set_number == Some(set.number);
+    ensure_invariant!(
+        7,
+        is_current,
+        "a proposal for set {set_number:?} was approved under set {} in slot {slot}",
+        set.number
+    );
+    let old_slot = expected.approvals[id].proposal_slot;
+    ensure_invariant!(
+        7,
+        old_slot < proposal_slot && proposal_slot <= slot,
+        "validator {id} approved proposal_slot {proposal_slot}, expected above {old_slot} and at most {slot}"
+    );
+    expected.approvals[id] = approval;
+    let others =
+        set.members.iter().zip(&expected.approvals).filter(|(_, approval)| approval.digest != digest);
+    let has_quorum =
+        3 * others.map(|(member, _)| u128::from(member.stake)).sum::<u128>() < set.compute_total_stake();
+    Ok(has_quorum.then_some(expected))
+}
+
+/// Follows an applied `approve_capacity` while the limits have `old_number`. Returns whether it sets the capacities.
+#[cold]
+pub fn follow_capacity_approval(
+    execution: Execution<&StateExcerpt>,
+    expected: &mut Option<Arc<Governance>>,
+    CapacityApproval { change, validator, signature }: &CapacityApproval,
+    old_number: u32,
+) -> Verdict<bool> {
+    ensure_invariant!(
+        7,
+        change.number.checked_sub(1) == Some(old_number),
+        "{change:?} does not follow limits {old_number}"
+    );
+    let approval = Approval {
+        digest: change.compute_digest(&execution.state.chain_id),
+        proposal_slot: change.proposal_slot,
+    };
+    Ok(follow_signature(execution, expected, Some(change.set_number), (*validator, signature), approval)?
+        .is_some())
+}
+
+/// Follows an applied `approve_change`.
 #[cold]
 pub fn follow_approval(
     execution: Execution<&StateExcerpt>,
@@ -15,35 +78,15 @@ pub fn follow_approval(
     ChangeApproval { change, change_bytes, validator, signature }: &ChangeApproval,
     events: &mut Events,
 ) -> Verdict {
-    let (state, slot, id) = (execution.state, execution.block.header.slot, usize::from(*validator));
-    let genesis = state.genesis.as_ref().expect("`execute_block` requires the genesis");
-    let expected =
-        Arc::make_mut(expected.get_or_insert_with(|| Governance::from_set(genesis.build_set()).into()));
-    let (set, digest) = (&expected.set, blake3::keyed_hash(&state.chain_id, change_bytes).into());
-    let is_signed = set.members.get(id).is_some_and(|member| {
-        member.stake > 0 && verify_signatures(&[SignedDigest::new(&member.key, signature, 8, &digest)])[0]
-    });
-    ensure_invariant!(7, is_signed, "validator {id} did not sign change {}", change.number);
-    let is_next = slot >= set.start_slot && change.number.checked_sub(1) == Some(set.number);
-    ensure_invariant!(
-        7,
-        is_next,
-        "change {} does not follow set {} in slot {slot}",
-        change.number,
-        set.number
-    );
-    let (old_slot, proposal_slot) = (expected.approvals[id].proposal_slot, change.proposal_slot);
-    ensure_invariant!(
-        7,
-        old_slot < proposal_slot && proposal_slot <= slot,
-        "validator {id} approved proposal_slot {proposal_slot}, expected above {old_slot} and at most {slot}"
-    );
-    expected.approvals[id] = Approval { digest, proposal_slot };
-    let others =
-        set.members.iter().zip(&expected.approvals).filter(|(_, approval)| approval.digest != digest);
-    if 3 * others.map(|(member, _)| u128::from(member.stake)).sum::<u128>() >= set.compute_total_stake() {
+    let digest = blake3::keyed_hash(&execution.state.chain_id, change_bytes).into();
+    let (approval, set_number) =
+        (Approval { digest, proposal_slot: change.proposal_slot }, change.number.checked_sub(1));
+    let Some(expected) =
+        follow_signature(execution, expected, set_number, (*validator, signature), approval)?
+    else {
         return Ok(());
-    }
+    };
+    let (set, slot) = (&expected.set, execution.block.header.slot);
     // A scheduled set is pending for the rest of its block, so it is the one in the state.
     let next_set = execution.changes.settings[1].governance.as_ref().map(|governance| &*governance.set);
     let Some(next_set) = next_set.filter(|next_set| is_signed_successor(set, next_set, change, slot)) else {

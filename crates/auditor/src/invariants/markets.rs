@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use super::book::ExpectedBook;
+use super::deadlines::{is_past, is_reached};
 use super::priority::Rank;
 use super::{
     Execution, Summaries, Verdict, ensure_invariant, expect_event, expect_no_event, violate_invariant,
@@ -11,7 +12,7 @@ use super::{
 use crate::events::{Event, Events, OrderEvent, Receipt};
 use crate::prefetch::{prefetch_item, prefetch_slice};
 use crate::receipts::Code;
-use crate::records::{BUY, MAX_MARKET_ORDERS, Order, SELL};
+use crate::records::{BUY, Deadline, MAX_MARKET_ORDERS, SELL};
 use crate::transaction::{Instruction, NewOrder, Quote, TimeInForce, Transaction};
 
 /// The fills and cancellations after which a taker may stop early.
@@ -171,7 +172,7 @@ fn follow_wallet_freeze(
     is_frozen: bool,
     events: Option<Events>,
 ) -> Verdict {
-    let (id, slot, side) = (book.id, book.get_slot(), usize::from(asset == book.market.base_asset));
+    let (id, slot, side) = (book.id, book.get_header().slot, usize::from(asset == book.market.base_asset));
     let is_suspended = book.is_suspended(wallet)?;
     let seat = book.get_seat(wallet)?;
     ensure_invariant!(
@@ -186,7 +187,7 @@ fn follow_wallet_freeze(
             follow_cancellation(book, wallet, |_| true, &mut events)?;
         }
     } else if is_frozen && seat.order_count > 0 && !is_suspended {
-        seat.cancel_at_slot = slot;
+        seat.cancel_deadline = Deadline::from_slot(slot);
     }
     match events.peek_event() {
         Some(Event::SeatFrozen { .. }) => Ok(()),
@@ -227,13 +228,10 @@ fn check_market(execution: Execution, summaries: &Summaries, market: u32, activi
         })?;
     }
     for &(order, is_expiry) in &activity.removals {
-        let deadline = if is_expiry {
-            book.get_expiry_slot(&order)
-        } else {
-            book.get_seat(order.wallet)?.cancel_at_slot
-        };
-        let is_due = (1..=book.get_slot()).contains(&deadline);
-        ensure_invariant!(10, is_due, "{order:?} was removed before its deadline {deadline}");
+        let deadline =
+            if is_expiry { book.get_expiry(&order) } else { book.get_seat(order.wallet)?.cancel_deadline };
+        let is_due = is_reached(book.get_header(), deadline);
+        ensure_invariant!(10, is_due, "{order:?} was removed before its deadline {deadline:?}");
         book.reduce_order(order, 0, order.side)?;
     }
     book.compare_records(summaries)
@@ -286,11 +284,11 @@ fn follow_instruction(
             events.next();
             book.market.is_cancel_only = is_cancel_only.into();
         }
-        Instruction::PlaceOrder(ref order) => follow_taker(book, sender, order, 0, &mut events)?,
-        Instruction::PlaceExpiringOrder { ref order, expiry_slot } => {
-            let slot = book.get_slot();
-            ensure_invariant!(10, slot <= expiry_slot, "expiry_slot {expiry_slot} is below slot {slot}");
-            follow_taker(book, sender, order, expiry_slot, &mut events)?
+        Instruction::PlaceOrder(ref order) => follow_taker(book, sender, order, Deadline::NONE, &mut events)?,
+        Instruction::PlaceExpiringOrder { ref order, expiry } => {
+            let is_valid = !is_past(book.get_header(), expiry) && expiry.value < 1 << 56;
+            ensure_invariant!(10, is_valid, "{expiry:?} has passed, or does not fit in an order");
+            follow_taker(book, sender, order, expiry, &mut events)?
         }
         Instruction::ReduceOrder { client_order_id, quantity, .. } => {
             follow_reduction(book, sender, client_order_id, quantity, &mut events)?
@@ -315,7 +313,7 @@ fn follow_instruction(
                 check_skip_code(receipt.index, has_skipped)?;
             }
         }
-        Instruction::ScheduleCancel { cancel_at_slot, .. } => {
+        Instruction::ScheduleCancel { deadline, .. } => {
             let must_be_empty = book.get_rules().are_suspended_orders_stale && book.is_suspended(sender)?;
             let seat = book.get_seat(sender)?;
             ensure_invariant!(
@@ -323,7 +321,7 @@ fn follow_instruction(
                 !must_be_empty || seat.order_count == 0,
                 "wallet {sender} changed the cancel_at_slot of a suspended seat that has orders"
             );
-            seat.cancel_at_slot = cancel_at_slot
+            seat.cancel_deadline = if deadline.value == 0 { Deadline::NONE } else { deadline }
         }
         _ => {}
     }
@@ -356,7 +354,9 @@ fn follow_reduction(
     quantity: u64,
     events: &mut Events,
 ) -> Verdict {
-    let Some(Order { side, price, quantity: old_quantity, .. }) = book.find_order(sender, client_order_id)
+    let resting = book.find_order(sender, client_order_id);
+    let Some((side, price, old_quantity)) =
+        resting.map(|order| (order.get_side(), order.price, order.quantity))
     else {
         violate_invariant!(7, "wallet {sender} has no order {client_order_id} to reduce");
     };
@@ -386,8 +386,8 @@ fn follow_replacement(
     if !is_atomic && !is_suspended {
         for (position, quote) in quotes.iter().enumerate() {
             let is_resting = book.find_order(sender, quote.client_order_id).is_some_and(|order| {
-                (order.side, order.price, order.quantity) == (quote.side, quote.price, quote.quantity)
-                    && order.get_expiry_slot() == 0
+                (order.get_side(), order.price, order.quantity) == (quote.side, quote.price, quote.quantity)
+                    && order.get_expiry().value == 0
             });
             resting_mask |= u32::from(is_resting) << position;
         }
@@ -412,7 +412,7 @@ fn follow_replacement(
             events.next();
             has_skipped = true;
         } else {
-            follow_placement(book, sender, quote, 0, is_suspended, events)?;
+            follow_placement(book, sender, quote, Deadline::NONE, is_suspended, events)?;
         }
     }
     Ok(has_skipped)
@@ -448,7 +448,7 @@ fn follow_placement(
     book: &mut ExpectedBook,
     wallet: u32,
     quote: Quote,
-    expiry_slot: u64,
+    expiry: Deadline,
     is_suspended: bool,
     events: &mut Events,
 ) -> Verdict {
@@ -465,14 +465,14 @@ fn follow_placement(
     }
     let event = describe_quote(book, wallet, quote);
     expect_event(events, Event::OrderPlaced(event))?;
-    book.add_order(event, expiry_slot)
+    book.add_order(event, expiry)
 }
 
 fn follow_taker(
     book: &mut ExpectedBook,
     sender: u32,
     taker: &NewOrder,
-    expiry_slot: u64,
+    expiry: Deadline,
     events: &mut Events,
 ) -> Verdict {
     let (quote, maker_side) = (taker.quote, taker.quote.side ^ 1);
@@ -545,13 +545,6 @@ fn follow_taker(
         Ok(())
     } else {
         let is_suspended = book.is_suspended(sender)?;
-        follow_placement(
-            book,
-            sender,
-            Quote { quantity: unfilled, ..quote },
-            expiry_slot,
-            is_suspended,
-            events,
-        )
+        follow_placement(book, sender, Quote { quantity: unfilled, ..quote }, expiry, is_suspended, events)
     }
 }

@@ -6,14 +6,21 @@
 
 mod book;
 mod conservation;
+mod deadlines;
 mod excerpt;
 mod expected_records;
 mod governance;
+mod history;
+mod holds;
 mod markets;
+mod payment_ids;
+mod payment_logs;
 mod payments;
+mod policies;
 mod priority;
 mod signers;
 mod summaries;
+mod temporary_sequences;
 mod trade_sequences;
 
 use crate::block::CheckedBlock;
@@ -24,6 +31,8 @@ use crate::records::{Account, Wallet};
 use crate::state::{MinorChanges, State};
 use crate::table::Changes;
 pub use excerpt::StateExcerpt;
+pub use history::History;
+pub use payment_logs::ExpectedLogs;
 pub use summaries::Summaries;
 
 /// A broken invariant.
@@ -75,9 +84,15 @@ pub struct Execution<'a, S = &'a State> {
 }
 
 impl Execution<'_, &StateExcerpt> {
-    /// Checks signers, nonces, fees, postings, holds and the registry against the signed transactions.
-    pub fn check_payments(self, wallets: &Changes<Wallet>, accounts: &Changes<Account>) -> Verdict {
-        payments::check_payments(self, wallets, accounts)
+    /// Checks signers, nonces, fees, postings, holds, payment ids and the registry against the signed transactions.
+    pub fn check_payments(
+        self,
+        wallets: &Changes<Wallet>,
+        accounts: &Changes<Account>,
+        payment_logs: ExpectedLogs,
+        history: &mut History,
+    ) -> Verdict {
+        payments::check_payments(self, wallets, accounts, payment_logs, history)
     }
 }
 
@@ -159,3 +174,5 @@ fn subtract_amount(after: u64, before: u64) -> i128 {
 mod planted_bug_tests;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod version_7_tests;

@@ -1,52 +1,57 @@
 //! Invariants 5 to 8 outside the markets: each event is one that a transaction was signed for, and the events
 //! explain every change to a wallet, policy, account, asset or hold.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
+use super::deadlines::is_past;
 use super::expected_records::ExpectedRecords;
-use super::governance::{compare_settings, follow_approval};
+use super::governance::{compare_settings, follow_approval, follow_capacity_approval};
+use super::holds::{LiveHolds, collect_live_holds};
+use super::payment_ids::take_failure;
 use super::signers::{compare_wallets, follow_signers, has_guardian_quorum};
+use super::temporary_sequences::ExpectedTemporarySequences;
 use super::trade_sequences::ExpectedSequences;
 use super::{
-    Execution, StateExcerpt, Verdict, ensure_invariant, expect_event, expect_no_event, violate_invariant,
+    Execution, ExpectedLogs, History, StateExcerpt, Verdict, ensure_invariant, expect_event, expect_no_event,
+    violate_invariant,
 };
 use crate::ZERO;
 use crate::block::Entry;
 use crate::events::{Event, Events, Posting, Receipt};
 use crate::fault::Fault;
-use crate::receipts::{CloseReason, Code};
-use crate::records::{ACTIVE, Account, Asset, FROZEN, Hold, Market, NONE, Policy, Wallet, is_vacant};
+use crate::receipts::Code;
+use crate::records::{ACTIVE, Account, Asset, FROZEN, Limits, Market, NONE, Policy, Wallet};
 use crate::table::Changes;
-use crate::transaction::{HoldKey, Instruction, Leg, NewOrder, Transaction};
+use crate::transaction::{Instruction, Leg, NewOrder, Transaction};
 use crate::validators::Governance;
 
 /// The entries between the prefetches of a bucket and of its record, and between that and the use.
 const PREFETCH_DISTANCE: usize = 4;
 
-struct PaymentCheck<'a> {
-    execution: Execution<'a, &'a StateExcerpt>,
-    wallets: ExpectedRecords<'a, Wallet>,
-    accounts: ExpectedRecords<'a, Account>,
+pub(super) struct PaymentCheck<'a> {
+    pub execution: Execution<'a, &'a StateExcerpt>,
+    pub history: &'a mut History,
+    pub wallets: ExpectedRecords<'a, Wallet>,
+    pub accounts: ExpectedRecords<'a, Account>,
     assets: ExpectedRecords<'a, Asset>,
-    policies: ExpectedRecords<'a, Policy>,
+    pub policies: ExpectedRecords<'a, Policy>,
+    pub limits: ExpectedRecords<'a, Limits>,
     trade_sequences: ExpectedSequences<'a>,
+    temporary_sequences: ExpectedTemporarySequences,
+    pub payment_logs: ExpectedLogs,
     governance: Option<Arc<Governance>>,
     market_count: u32,
     /// The live holds among those that the block places, changes or closes.
-    holds: HashMap<(u32, u32, u64), Hold>,
+    pub holds: LiveHolds,
     fee_total: u128,
-}
-
-fn collect_live_holds(holds: &[Hold]) -> HashMap<(u32, u32, u64), Hold> {
-    let live_holds = holds.iter().filter(|hold| !is_vacant(*hold));
-    live_holds.map(|hold| ((hold.from, hold.to, hold.hold_id), *hold)).collect()
 }
 
 pub fn check_payments(
     execution: Execution<&StateExcerpt>,
     wallets: &Changes<Wallet>,
     accounts: &Changes<Account>,
+    payment_logs: ExpectedLogs,
+    history: &mut History,
 ) -> Verdict {
     let Execution { state, changes, .. } = execution;
     let mut check = PaymentCheck {
@@ -58,7 +63,15 @@ pub fn check_payments(
         trade_sequences: ExpectedSequences::new(&state.trade_sequences, &changes.trade_sequences),
         governance: changes.settings[0].governance.clone(),
         market_count: changes.markets.old_length,
-        holds: collect_live_holds(&changes.holds.before),
+        holds: collect_live_holds(
+            &changes.holds.indexes,
+            &changes.holds.before,
+            &changes.extensions.hold_terms.before,
+        )?,
+        limits: ExpectedRecords::new("limits", &state.limits, &changes.extensions.limits),
+        temporary_sequences: ExpectedTemporarySequences::new(&changes.extensions.temporary_sequences),
+        payment_logs,
+        history,
         fee_total: 0,
     };
     let (entries, likely_records) = (&execution.block.entries, &execution.block.likely_records);
@@ -83,11 +96,11 @@ pub fn check_payments(
         let is_loss = actual.balance < expected.balance || actual.held > expected.held;
         if is_loss || actual.wallet != expected.wallet { 5 } else { 8 }
     })?;
-    let holds = collect_live_holds(&changes.holds.after);
-    for key in holds.keys().chain(check.holds.keys()) {
-        let (actual, expected) = (holds.get(key), check.holds.get(key));
-        ensure_invariant!(8, actual == expected, "a hold is {actual:?}, expected {expected:?}");
-    }
+    check.compare_holds()?;
+    check.limits.compare_records(|_, _| 8)?;
+    let (sequences, time_ms) = (&changes.extensions.temporary_sequences, execution.block.header.timestamp_ms);
+    check.temporary_sequences.compare_records(check.history, sequences, time_ms)?;
+    check.payment_logs.compare_records(&changes.extensions)?;
     let (actual, expected) = (state.markets.len(), check.market_count as usize);
     ensure_invariant!(8, actual == expected, "the market table has {actual} records, expected {expected}");
     Ok(())
@@ -103,8 +116,14 @@ impl PaymentCheck<'_> {
         let Some(transaction) = entry.transaction.as_ref().filter(|_| entry.has_valid_signatures) else {
             violate_invariant!(5, "the transaction ran without valid signatures");
         };
-        let (slot, expiry_slot) = (self.execution.block.header.slot, transaction.expiry_slot);
-        ensure_invariant!(10, slot <= expiry_slot, "expiry_slot {expiry_slot} is below slot {slot}");
+        let (header, expiry) = (&self.execution.block.header, transaction.expiry);
+        ensure_invariant!(
+            10,
+            !is_past(header, expiry),
+            "{expiry:?} is before slot {} or time {}",
+            header.slot,
+            header.timestamp_ms
+        );
         ensure_invariant!(7, *receipt.id == entry.id, "the receipt has another id than the transaction");
         let (min_fee, rules) =
             (self.execution.changes.settings[0].min_fee, self.execution.block.header.get_rules());
@@ -121,6 +140,14 @@ impl PaymentCheck<'_> {
             exact_fee,
             rules,
         )?;
+        if let Some(sequence) = transaction.find_sequence() {
+            self.temporary_sequences.advance_nonce(
+                self.history,
+                transaction,
+                sequence,
+                header.timestamp_ms,
+            )?;
+        }
         let code = receipt.code;
         ensure_invariant!(
             5,
@@ -131,7 +158,10 @@ impl PaymentCheck<'_> {
             return expect_no_event(events);
         }
         self.follow_fee(transaction, exact_fee, receipt.code, &mut events)?;
-        if receipt.code == Code::Applied as u16 {
+        if let Some(envelope) = transaction.envelope.as_ref().filter(|envelope| !envelope.payments.is_empty())
+        {
+            self.follow_ids(transaction, envelope, receipt, &mut events)?;
+        } else if receipt.code == Code::Applied as u16 {
             self.follow_instruction(transaction, receipt.index, &mut events)?;
         }
         expect_no_event(events)
@@ -183,14 +213,14 @@ impl PaymentCheck<'_> {
     }
 
     #[inline]
-    fn follow_instruction(
+    pub(super) fn follow_instruction(
         &mut self,
         transaction: &Transaction,
         receipt_index: u16,
         events: &mut Events,
     ) -> Verdict {
         match transaction.instruction {
-            Instruction::Transfer(leg) => self.follow_leg(leg, |owner| transaction.has_signer(owner), events),
+            Instruction::Transfer(leg) => self.follow_transfer(transaction, leg, events),
             _ => self.follow_other_instruction(transaction, &transaction.instruction, receipt_index, events),
         }
     }
@@ -207,10 +237,12 @@ impl PaymentCheck<'_> {
         let (is_signer, is_sender) = (|owner| transaction.has_signer(owner), |owner| owner == sender);
         match *instruction {
             Noop => {}
-            Transfer(leg) => self.follow_leg(leg, is_signer, events)?,
-            Settle(ref legs) => legs.iter().try_for_each(|leg| self.follow_leg(*leg, is_signer, events))?,
+            Transfer(leg) => self.follow_transfer(transaction, leg, events)?,
+            Settle(ref legs) => {
+                legs.iter().try_for_each(|leg| self.follow_transfer(transaction, *leg, events))?
+            }
             TransferBatch { ref payments, .. } => {
-                self.follow_payments(payments, is_signer, receipt_index, events)?
+                self.follow_payments(transaction, payments, receipt_index, events)?
             }
             AtomicBatch(ref instructions) => {
                 for (index, instruction) in (0..).zip(instructions) {
@@ -225,6 +257,7 @@ impl PaymentCheck<'_> {
             Mint { asset, account, amount } => {
                 self.follow_supply(transaction, asset, amount.into())?;
                 self.follow_credit(account, amount, events)?;
+                self.check_credit(transaction, None, account)?;
             }
             Burn { asset, account, amount } => {
                 self.follow_supply(transaction, asset, -i128::from(amount))?;
@@ -281,41 +314,49 @@ impl PaymentCheck<'_> {
             | CancelOrder { .. }
             | ReplaceQuotes { .. }
             | ScheduleCancel { .. } => events.skip_order_events(),
-            PlaceHold { leg: Leg { from, to, amount }, expiry_slot } => {
-                self.check_owner(from, is_sender)?;
-                let account = self.accounts.get_written_record(from)?;
-                ensure_invariant!(
-                    2,
-                    amount <= account.get_available(),
-                    "a hold of {amount} exceeds {account:?}"
-                );
-                account.held += amount;
-                let hold = Hold { from, to, hold_id: transaction.nonce, amount, expiry_slot };
-                self.holds.insert((from, to, hold.hold_id), hold);
-                expect_event(events, Event::HoldPlaced(hold))?;
+            PlaceHold { leg, expiry, has_terms } => {
+                self.follow_new_hold(transaction, leg, expiry, has_terms, events)?
             }
-            ExtendHold { hold: key, added_amount, expiry_slot } => {
-                self.check_owner(key.from, is_signer)?;
-                let hold = self.follow_changed_hold(key, added_amount.into(), expiry_slot, events)?;
-                let slot = self.execution.block.header.slot;
-                ensure_invariant!(10, slot <= hold.expiry_slot, "{hold:?} was extended in slot {slot}");
+            ExtendHold { hold, added_amount, expiry } => {
+                self.follow_extension(transaction, hold, added_amount, expiry, events)?
             }
-            CaptureHold { hold: key, amount, keeps_remainder } => {
-                self.check_owner(key.to, is_signer)?;
-                let hold = match self.holds.get(&(key.from, key.to, key.hold_id)) {
-                    Some(hold) if keeps_remainder && amount < hold.amount => {
-                        self.follow_changed_hold(key, -i128::from(amount), 0, events)?
-                    }
-                    _ => self.follow_closed_hold(key, CloseReason::Captured, events)?,
-                };
-                ensure_invariant!(5, amount <= hold.amount, "{amount} was captured from {hold:?}");
-                let slot = self.execution.block.header.slot;
-                ensure_invariant!(10, slot <= hold.expiry_slot, "{hold:?} was captured in slot {slot}");
-                self.follow_leg(Leg { from: key.from, to: key.to, amount }, |_| true, events)?;
+            CaptureHold { hold, amount, keeps_remainder } => {
+                self.follow_capture(transaction, hold, amount, keeps_remainder, events)?
             }
-            VoidHold { hold: key } => {
-                self.check_owner(key.to, is_signer)?;
-                self.follow_closed_hold(key, CloseReason::Voided, events)?;
+            VoidHold { hold } => self.follow_void(transaction, hold, events)?,
+            AcceptHold { hold, terms_hash } => {
+                self.follow_answer(transaction, hold, terms_hash, None, events)?
+            }
+            RejectHold { hold, terms_hash, reason } => {
+                self.follow_answer(transaction, hold, terms_hash, Some(reason), events)?
+            }
+            SetAcceptance { requires_acceptance } => {
+                self.follow_acceptance_flag(transaction, requires_acceptance, events)?
+            }
+            SetRegistrar { wallet, is_registrar } => {
+                self.follow_registrar_flag(transaction, wallet, is_registrar, events)?
+            }
+            ReservePaymentLog { account, page_count, max_step, max_deposit } => {
+                self.follow_reservation(sender, account, (page_count, max_step), max_deposit, events)?
+            }
+            ReleasePaymentLog { account, page_count, max_step } => {
+                self.follow_release(sender, account, (page_count, max_step), events)?
+            }
+            CancelPayments | ImportPayments { .. } => {
+                violate_invariant!(12, "{instruction:?} ran without payment ids")
+            }
+            RestrictOpening { is_opening_restricted } => {
+                self.check_operator(transaction)?;
+                self.open_limits()?.is_opening_restricted = is_opening_restricted.into();
+                expect_event(events, Event::OpeningRestricted { is_opening_restricted })?;
+            }
+            ApproveCapacity(ref approval) => {
+                let old_number = self.limits.find_record(0).map_or(0, |limits| limits.number);
+                if follow_capacity_approval(self.execution, &mut self.governance, approval, old_number)? {
+                    let limits = self.open_limits()?;
+                    (limits.number, limits.capacity) = (approval.change.number, approval.change.capacity);
+                    expect_event(events, Event::CapacitySet { number: limits.number })?;
+                }
             }
             RotateKey { key } => {
                 let wallet = self.wallets.get_written_record(sender)?;
@@ -362,18 +403,7 @@ impl PaymentCheck<'_> {
                 events.skip_order_events();
             }
             SetGuardians { ref guardians, threshold, requires_approval } => {
-                let policy = Policy {
-                    threshold,
-                    guardian_count: guardians.len() as u8,
-                    requires_approval: requires_approval.into(),
-                    pad: 0,
-                    guardians: std::array::from_fn(|index| guardians.get(index).copied().unwrap_or(0)),
-                };
-                let wallet = self.wallets.get_written_record(sender)?;
-                match wallet.policy {
-                    0 => wallet.policy = self.policies.append_record(policy)? + 1,
-                    number => *self.policies.get_written_record(number - 1)? = policy,
-                }
+                self.follow_guardians(transaction, guardians, threshold, requires_approval, events)?
             }
             RecoverWallet { wallet, key } => {
                 let record = self.wallets.get_written_record(wallet)?;
@@ -395,17 +425,12 @@ impl PaymentCheck<'_> {
             };
             self.follow_credit(self.execution.state.global.treasury, fee_total, &mut events)?;
         }
-        let slot = self.execution.block.header.slot;
-        while let Some(Event::HoldClosed { from, to, hold_id, .. }) = events.peek_event() {
-            let hold =
-                self.follow_closed_hold(HoldKey { from, to, hold_id }, CloseReason::Expired, &mut events)?;
-            ensure_invariant!(10, hold.expiry_slot <= slot, "{hold:?} expired in slot {slot}");
-        }
+        self.follow_expired_holds(&mut events)?;
         events.skip_order_events();
         expect_no_event(events)
     }
 
-    fn check_operator(&self, transaction: &Transaction) -> Verdict {
+    pub(super) fn check_operator(&self, transaction: &Transaction) -> Verdict {
         let operator = self.execution.state.global.operator;
         ensure_invariant!(7, transaction.has_signer(operator), "operator {operator} did not sign");
         Ok(())
@@ -419,7 +444,7 @@ impl PaymentCheck<'_> {
         Ok(())
     }
 
-    fn check_owner(&self, id: u32, is_authorized: impl Fn(u32) -> bool) -> Verdict {
+    pub(super) fn check_owner(&self, id: u32, is_authorized: impl Fn(u32) -> bool) -> Verdict {
         let is_signed = self.accounts.find_record(id).is_some_and(|account| is_authorized(account.wallet));
         ensure_invariant!(5, is_signed, "account {id} was used without its owner's signature");
         Ok(())
@@ -451,7 +476,7 @@ impl PaymentCheck<'_> {
 
     /// Returns the account's asset.
     #[inline(always)]
-    fn follow_debit(
+    pub(super) fn follow_debit(
         &mut self,
         id: u32,
         amount: u64,
@@ -464,7 +489,7 @@ impl PaymentCheck<'_> {
 
     /// Returns the account's asset.
     #[inline(always)]
-    fn follow_credit(&mut self, id: u32, amount: u64, events: &mut Events) -> Verdict<u32> {
+    pub(super) fn follow_credit(&mut self, id: u32, amount: u64, events: &mut Events) -> Verdict<u32> {
         let account = self.accounts.get_written_record(id)?;
         let Some(balance) = account.balance.checked_add(amount) else {
             violate_invariant!(1, "a credit of {amount} overflows the balance of account {id}");
@@ -475,7 +500,23 @@ impl PaymentCheck<'_> {
     }
 
     #[inline(always)]
-    fn follow_leg(&mut self, leg: Leg, is_authorized: impl Fn(u32) -> bool, events: &mut Events) -> Verdict {
+    pub(super) fn follow_transfer(
+        &mut self,
+        transaction: &Transaction,
+        leg: Leg,
+        events: &mut Events,
+    ) -> Verdict {
+        self.follow_leg(transaction, leg, |owner| transaction.has_signer(owner), events)
+    }
+
+    #[inline(always)]
+    pub(super) fn follow_leg(
+        &mut self,
+        transaction: &Transaction,
+        leg: Leg,
+        is_authorized: impl Fn(u32) -> bool,
+        events: &mut Events,
+    ) -> Verdict {
         let paid_asset = self.follow_debit(leg.from, leg.amount, is_authorized, events)?;
         let received_asset = self.follow_credit(leg.to, leg.amount, events)?;
         ensure_invariant!(
@@ -483,29 +524,28 @@ impl PaymentCheck<'_> {
             paid_asset == received_asset,
             "{leg:?} turned asset {paid_asset} into {received_asset}"
         );
-        Ok(())
+        self.check_credit(transaction, Some(leg.from), leg.to)
+    }
+
+    pub(super) fn prefetch_payees(&self, payments: &[Leg]) {
+        payments.iter().for_each(|payment| self.accounts.prefetch_bucket(payment.to));
+        payments.iter().for_each(|payment| self.accounts.prefetch_record(payment.to));
     }
 
     /// Each payment is either made as signed or reported as failed, and `receipt_index` is the first failure's code.
     fn follow_payments(
         &mut self,
+        transaction: &Transaction,
         payments: &[Leg],
-        is_authorized: impl Fn(u32) -> bool,
         receipt_index: u16,
         events: &mut Events,
     ) -> Verdict {
-        payments.iter().for_each(|payment| self.accounts.prefetch_bucket(payment.to));
-        payments.iter().for_each(|payment| self.accounts.prefetch_record(payment.to));
+        self.prefetch_payees(payments);
         let mut first_code = None;
         for (position, payment) in payments.iter().enumerate() {
-            match events.peek_event() {
-                Some(Event::PaymentFailed { index, code: code @ 100.. })
-                    if usize::from(index) == position =>
-                {
-                    events.next();
-                    first_code.get_or_insert(code);
-                }
-                _ => self.follow_leg(*payment, &is_authorized, events)?,
+            match take_failure(events, position) {
+                Some(code) => first_code = first_code.or(Some(code)),
+                None => self.follow_transfer(transaction, *payment, events)?,
             }
         }
         let expected = first_code.unwrap_or(0);
@@ -538,49 +578,5 @@ impl PaymentCheck<'_> {
         };
         owner.last_account = self.accounts.append_record(record)?;
         expect_event(events, Event::AccountOpened { account: owner.last_account, wallet, asset })
-    }
-
-    /// The hold's amount changes by `difference`, and it lasts at least until `min_expiry_slot`. Returns its prior value.
-    fn follow_changed_hold(
-        &mut self,
-        key: HoldKey,
-        difference: i128,
-        min_expiry_slot: u64,
-        events: &mut Events,
-    ) -> Verdict<Hold> {
-        let Some(hold) = self.holds.get_mut(&(key.from, key.to, key.hold_id)) else {
-            violate_invariant!(8, "{key:?} was changed, but the block wrote no such hold");
-        };
-        let account = self.accounts.get_written_record(key.from)?;
-        let add_difference = |value: u64| {
-            u64::try_from(i128::from(value) + difference).ok().filter(|sum| *sum <= account.balance)
-        };
-        let (Some(amount), Some(held)) = (add_difference(hold.amount), add_difference(account.held)) else {
-            violate_invariant!(2, "a change of {difference} to {hold:?} exceeds {account:?}");
-        };
-        account.held = held;
-        let changed_hold = Hold { amount, expiry_slot: hold.expiry_slot.max(min_expiry_slot), ..*hold };
-        expect_event(events, Event::HoldChanged(changed_hold))?;
-        Ok(std::mem::replace(hold, changed_hold))
-    }
-
-    fn follow_closed_hold(
-        &mut self,
-        key: HoldKey,
-        reason: CloseReason,
-        events: &mut Events,
-    ) -> Verdict<Hold> {
-        let HoldKey { from, to, hold_id } = key;
-        let Some(hold) = self.holds.remove(&(from, to, hold_id)) else {
-            violate_invariant!(8, "{key:?} was closed, but the block removed no such hold");
-        };
-        let account = self.accounts.get_written_record(from)?;
-        ensure_invariant!(2, hold.amount <= account.held, "{hold:?} exceeds held of {account:?}");
-        account.held -= hold.amount;
-        expect_event(
-            events,
-            Event::HoldClosed { from, to, hold_id, amount: hold.amount, reason: reason as u8 },
-        )?;
-        Ok(hold)
     }
 }

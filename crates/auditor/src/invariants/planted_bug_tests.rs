@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
-use super::Summaries;
 use super::tests::check_block;
+use super::{History, Summaries};
 use crate::ValidatorChange;
 use crate::block::CheckedBlock;
 use crate::programs::run_block;
@@ -37,9 +37,9 @@ fn populate_chain(mut chain: Chain) -> Chain {
     chain
 }
 
-struct Case {
-    chain: Chain,
-    entries: Vec<Vec<u8>>,
+pub(super) struct Case {
+    pub chain: Chain,
+    pub entries: Vec<Vec<u8>>,
 }
 
 impl Case {
@@ -75,13 +75,19 @@ impl Case {
     fn find_violation(&self, run: impl FnOnce(&mut State, &mut CheckedBlock) -> Receipts) -> Option<u8> {
         let (_, mut state, _) = load_state(&self.chain.write_snapshot()[..]).unwrap();
         state.genesis = self.chain.auditor.state.genesis.clone();
-        let mut summaries = Summaries::from_state(&state);
+        let (mut summaries, mut history) = (Summaries::from_state(&state), History::from_state(&state));
         let receipts = run(&mut state, &mut self.chain.check_entries(&self.entries));
-        check_block(&mut state, &mut summaries, &self.chain.check_entries(&self.entries), &receipts)
+        check_block(
+            &mut state,
+            &mut summaries,
+            &mut history,
+            &self.chain.check_entries(&self.entries),
+            &receipts,
+        )
     }
 
     #[track_caller]
-    fn assert_run_violates(
+    pub fn assert_run_violates(
         &self,
         invariant: u8,
         run: impl FnOnce(&mut State, &mut CheckedBlock) -> Receipts,
@@ -95,7 +101,7 @@ impl Case {
     }
 
     #[track_caller]
-    fn assert_bug_violates(&self, invariant: u8, plant_bug: impl FnOnce(&mut State, &mut CheckedBlock)) {
+    pub fn assert_bug_violates(&self, invariant: u8, plant_bug: impl FnOnce(&mut State, &mut CheckedBlock)) {
         self.assert_run_violates(invariant, |state, block| {
             plant_bug(state, block);
             run_block(state, block, None)
@@ -103,12 +109,35 @@ impl Case {
     }
 
     #[track_caller]
-    fn assert_transaction_bug_violates(&self, invariant: u8, plant_bug: impl FnOnce(&mut Transaction)) {
+    pub fn assert_transaction_bug_violates(&self, invariant: u8, plant_bug: impl FnOnce(&mut Transaction)) {
         self.assert_bug_violates(invariant, |_, block| {
             plant_bug(
                 Arc::get_mut(&mut block.entries).unwrap().last_mut().unwrap().transaction.as_mut().unwrap(),
             )
         });
+    }
+
+    /// Every entry applies, and a change to any byte of an event is a violation.
+    pub fn assert_events_are_checked(&self) {
+        let mut offsets = Vec::new();
+        let run_correctly = |state: &mut State, block: &mut CheckedBlock| {
+            let receipts = run_block(state, block, None);
+            offsets = receipts.offsets.clone();
+            assert!(
+                offsets[..offsets.len() - 1].iter().all(|offset| receipts.bytes[offset + 32] == 0),
+                "an entry did not apply"
+            );
+            receipts
+        };
+        assert_eq!(self.find_violation(run_correctly), None);
+        for offset in offsets.windows(2).flat_map(|range| range[0] + 40..range[1]) {
+            let violation = self.find_violation(|state, block| {
+                let mut receipts = run_block(state, block, None);
+                receipts.bytes[offset] ^= 1;
+                receipts
+            });
+            assert!(violation.is_some(), "offset {offset} of the receipts at {offsets:?}");
+        }
     }
 
     #[track_caller]
@@ -261,21 +290,7 @@ fn every_byte_of_every_event_is_checked() {
         (3, encode_full_order((9, BUY, 10, 3), IOC, 0, TAKER_ACCOUNTS)),
     ];
     let case = Case::new(DEADLINE_SLOT + 10, &instructions);
-    let mut offsets = Vec::new();
-    let run_correctly = |state: &mut State, block: &mut CheckedBlock| {
-        let receipts = run_block(state, block, None);
-        offsets = receipts.offsets.clone();
-        receipts
-    };
-    assert_eq!(case.find_violation(run_correctly), None);
-    for offset in offsets.windows(2).flat_map(|range| range[0] + 40..range[1]) {
-        let violation = case.find_violation(|state, block| {
-            let mut receipts = run_block(state, block, None);
-            receipts.bytes[offset] ^= 1;
-            receipts
-        });
-        assert!(violation.is_some(), "offset {offset} of the receipts at {offsets:?}");
-    }
+    case.assert_events_are_checked();
 }
 
 /// Runs the block while a record has `$value` in `$field`, as if the programs ignored that field.
@@ -289,6 +304,8 @@ macro_rules! ignore_field {
         }
     };
 }
+
+pub(super) use ignore_field;
 
 #[test]
 fn sponsor_signs_for_the_fee_and_for_nothing_else() {
@@ -401,7 +418,7 @@ fn maker_removes_only_stale_orders() {
     // The orders of wallet 1, whose seat has index 0, outrank the suspended seat's.
     for instruction in [encode_order((9, BUY, 10, 1), POST_ONLY), encode_replace_quotes(&[(9, BUY, 10, 1)])] {
         create_version_4_case(DEADLINE_SLOT + 10, 3, instruction)
-            .assert_run_violates(10, ignore_field!(state => state.books[0].seats, 0, cancel_at_slot = 1));
+            .assert_run_violates(10, ignore_field!(state => state.books[0].seats, 0, cancel_value = 1));
     }
 }
 

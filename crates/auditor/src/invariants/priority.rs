@@ -64,7 +64,7 @@ impl Assertions {
     /// Checks `order` against the assertions from `first_number` on.
     #[inline]
     pub fn check_order(&self, order: &Order, first_number: u32) -> Verdict {
-        let is_outranked = |rank: &Rank| Rank::from_order(order).outranks(*rank, order.side);
+        let is_outranked = |rank: &Rank| Rank::from_order(order).outranks(*rank, order.get_side());
         if self.find_worst().is_some_and(|rank| is_outranked(&rank)) {
             let position = self.suffix_maxima.partition_point(|(number, _)| *number < first_number);
             let rank = self.suffix_maxima.get(position).map(|(_, rank)| *rank).filter(is_outranked);

@@ -9,7 +9,7 @@ use crate::records::{Policy, TRADE_NONCES, Wallet};
 use crate::rules::Rules;
 use crate::transaction::{Instruction, NewOrder, Transaction};
 
-/// Checks the keys and the nonce of a transaction that was applied or failed, and advances the nonce. Returns whether
+/// Checks the keys and the nonce of a transaction that was applied or failed, and advances the nonce unless it is a temporary one. Returns whether
 /// every signer has the approval that its policy requires. `exact_fee` is the only fee that a trade key may sign.
 #[inline]
 pub fn follow_signers(
@@ -42,8 +42,18 @@ pub fn follow_signers(
         *key == wallet.trade_key
             && *key != ZERO
             && transaction.fee == exact_fee
+            && !transaction.has_payment_fields()
             && moves_no_account_funds(&transaction.instruction)
     };
+    if transaction.find_sequence().is_some() {
+        let wallet = wallets
+            .find_record(id)
+            .filter(|wallet| *key == wallet.key || (is_trade(wallet) && sequences.is_granted(id)));
+        let Some(wallet) = wallet else {
+            violate_invariant!(5, "the key of sender {id} may not sign with a temporary nonce")
+        };
+        return Ok(is_approved && (has_approval(wallet) || *key != wallet.key));
+    }
     if rules.has_trade_nonces && TRADE_NONCES.contains(&transaction.nonce) {
         let wallet = wallets.find_record(id).filter(|wallet| match sequences.is_granted(id) {
             true => is_trade(wallet),

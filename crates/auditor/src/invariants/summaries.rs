@@ -3,13 +3,14 @@
 
 use bytemuck::{Pod, Zeroable};
 
+use super::deadlines::{Earliest, NO_DEADLINE, is_any_reached, merge_deadlines, summarize_deadline};
 use super::priority::Rank;
 use super::trade_sequences::SequenceOwners;
 use super::{Verdict, ensure_invariant};
 use crate::block::BlockHeader;
 use crate::column::Column;
 use crate::events::{Event, Receipt};
-use crate::records::{BUY, Hold, Order, Record, SELL, Seat, is_vacant};
+use crate::records::{BUY, Deadline, Hold, Order, Record, SELL, Seat, is_vacant};
 use crate::state::{Book, MinorChanges, State};
 
 const FANOUT: usize = 16;
@@ -25,30 +26,35 @@ trait Summarized: Record {
     fn merge_summaries(left: Self::Summary, right: Self::Summary) -> Self::Summary;
 }
 
-/// The earliest `expiry_slot`.
 impl Summarized for Hold {
-    type Summary = u64;
+    type Summary = Earliest;
 
-    fn summarize_record(&self) -> u64 {
-        if is_vacant(self) { u64::MAX } else { self.expiry_slot }
+    fn summarize_record(&self) -> Earliest {
+        // Unlike an order's, a hold's deadline of 0 is one that has passed.
+        let expiry = self.get_expiry();
+        if is_vacant(self) {
+            NO_DEADLINE
+        } else {
+            summarize_deadline(Deadline { value: expiry.value.max(1), ..expiry })
+        }
     }
 
-    fn merge_summaries(left: u64, right: u64) -> u64 {
-        left.min(right)
+    fn merge_summaries(left: Earliest, right: Earliest) -> Earliest {
+        merge_deadlines(left, right)
     }
 }
 
-/// The earliest `cancel_at_slot` of any seat, and of a seat with resting orders.
+/// The earliest scheduled cancellation of any seat, and of a seat with resting orders.
 impl Summarized for Seat {
-    type Summary = [u64; 2];
+    type Summary = [Earliest; 2];
 
-    fn summarize_record(&self) -> [u64; 2] {
-        let deadline = if self.cancel_at_slot == 0 { u64::MAX } else { self.cancel_at_slot };
-        [deadline, if self.order_count == 0 { u64::MAX } else { deadline }]
+    fn summarize_record(&self) -> [Earliest; 2] {
+        let deadline = summarize_deadline(self.get_cancel_deadline());
+        [deadline, if self.get_order_count() == 0 { NO_DEADLINE } else { deadline }]
     }
 
-    fn merge_summaries(left: [u64; 2], right: [u64; 2]) -> [u64; 2] {
-        [left[0].min(right[0]), left[1].min(right[1])]
+    fn merge_summaries(left: [Earliest; 2], right: [Earliest; 2]) -> [Earliest; 2] {
+        [merge_deadlines(left[0], right[0]), merge_deadlines(left[1], right[1])]
     }
 }
 
@@ -57,17 +63,16 @@ impl Summarized for Seat {
 struct OrderSummary {
     /// The best rank of each side, with price 0 if it has no order.
     ranks: [Rank; 2],
-    /// The earliest `expiry_slot` less 1, which is `u64::MAX` if no order expires.
-    last_live_slot: u64,
+    expiry: Earliest,
 }
 
 impl Summarized for Order {
     type Summary = OrderSummary;
 
     fn summarize_record(&self) -> OrderSummary {
-        let ranks =
-            [BUY, SELL].map(|side| if side == self.side { Rank::from_order(self) } else { Rank::zeroed() });
-        OrderSummary { ranks, last_live_slot: self.get_expiry_slot().wrapping_sub(1) }
+        let ranks = [BUY, SELL]
+            .map(|side| if side == self.get_side() { Rank::from_order(self) } else { Rank::zeroed() });
+        OrderSummary { ranks, expiry: summarize_deadline(self.get_expiry()) }
     }
 
     fn merge_summaries(left: OrderSummary, right: OrderSummary) -> OrderSummary {
@@ -75,7 +80,7 @@ impl Summarized for Order {
             let (left, right) = (left.ranks[usize::from(side)], right.ranks[usize::from(side)]);
             if (right.price != 0) & ((left.price == 0) | right.outranks(left, side)) { right } else { left }
         });
-        OrderSummary { ranks, last_live_slot: left.last_live_slot.min(right.last_live_slot) }
+        OrderSummary { ranks, expiry: merge_deadlines(left.expiry, right.expiry) }
     }
 }
 
@@ -218,7 +223,7 @@ impl Summaries {
         )
     }
 
-    /// No deadline up to `slot` remains, unless the block receipt has used its quota.
+    /// No deadline that the block has reached remains, unless the block receipt has used its quota.
     pub(super) fn check_deadlines(
         &self,
         state: &State,
@@ -226,16 +231,16 @@ impl Summaries {
         block_receipt: Receipt,
     ) -> Verdict {
         let (slot, keeps_deadline) = (header.slot, header.get_rules().has_suspension);
-        let is_due = |deadline: &u64| *deadline <= slot;
+        let is_due = |deadlines: &Earliest| is_any_reached(header, *deadlines);
         let expiries = block_receipt.iter_events().filter(|event| matches!(event, Event::HoldClosed { .. }));
         if expiries.count() < EXPIRY_QUOTA {
-            let is_expired = |_, hold: &Hold| !is_vacant(hold) && is_due(&hold.expiry_slot);
+            let is_expired = |_, hold: &Hold| is_due(&hold.summarize_record());
             let hold = self.holds.find_record(&state.holds, is_due, is_expired);
             ensure_invariant!(10, hold.is_none(), "{hold:?} is live after slot {slot}");
         }
         if block_receipt.event_count < BLOCK_EVENT_QUOTA {
             for (market, (summaries, book)) in self.books.iter().zip(&state.books).enumerate() {
-                let has_expired = |summary: &OrderSummary| summary.last_live_slot < slot;
+                let has_expired = |summary: &OrderSummary| is_due(&summary.expiry);
                 let is_expired = |_, order: &Order| has_expired(&order.summarize_record());
                 let order = summaries.orders.find_record(&book.orders, has_expired, is_expired);
                 ensure_invariant!(
@@ -243,10 +248,9 @@ impl Summaries {
                     order.is_none(),
                     "{order:?} of market {market} rests after slot {slot}"
                 );
-                let is_scheduled = |_, seat: &Seat| {
-                    (1..=slot).contains(&seat.cancel_at_slot) && (seat.order_count > 0 || !keeps_deadline)
-                };
-                let has_due_seat = |deadlines: &[u64; 2]| is_due(&deadlines[usize::from(keeps_deadline)]);
+                let has_due_seat =
+                    |deadlines: &[Earliest; 2]| is_due(&deadlines[usize::from(keeps_deadline)]);
+                let is_scheduled = |_, seat: &Seat| has_due_seat(&seat.summarize_record());
                 let seat = summaries.seats.find_record(&book.seats, has_due_seat, is_scheduled);
                 ensure_invariant!(
                     10,

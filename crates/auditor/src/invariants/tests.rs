@@ -2,7 +2,7 @@
 
 use bytemuck::Zeroable;
 
-use super::{Execution, StateExcerpt, Summaries, merge_verdicts};
+use super::{Execution, ExpectedLogs, History, StateExcerpt, Summaries, merge_verdicts};
 use crate::block::CheckedBlock;
 use crate::programs::run_block;
 use crate::receipts::Receipts;
@@ -35,16 +35,17 @@ fn find_violation(
     ];
     let block = chain.check_entries(&drafts.map(|draft| chain.sign_draft(&draft)));
     let (_, mut state, _) = load_state(&chain.write_snapshot()[..]).unwrap();
-    let mut summaries = Summaries::from_state(&state);
+    let (mut summaries, mut history) = (Summaries::from_state(&state), History::from_state(&state));
     let mut receipts = run_block(&mut state, &block, None);
     corrupt(&mut state, &mut receipts);
-    check_block(&mut state, &mut summaries, &block, &receipts)
+    check_block(&mut state, &mut summaries, &mut history, &block, &receipts)
 }
 
 /// Returns the number of the violated invariant.
 pub(super) fn check_block(
     state: &mut State,
     summaries: &mut Summaries,
+    history: &mut History,
     block: &CheckedBlock,
     receipts: &Receipts,
 ) -> Option<u8> {
@@ -52,13 +53,18 @@ pub(super) fn check_block(
     let changes = &state.list_minor_changes();
     state.clear_logs();
     let execution = Execution { state: &*state, changes, block, receipts, fault: None };
-    let mut excerpt = StateExcerpt::new(state, block, receipts);
-    excerpt.add_policies(state, &wallets.before);
+    let mut excerpt = StateExcerpt::new(state, &mut history.acceptance_filter, block, receipts);
+    excerpt.add_policies(state, &history.acceptance_filter, &wallets.before, &accounts.after);
+    let payment_logs = ExpectedLogs::new(&state.extensions, &changes.extensions, block, receipts);
     let verdicts = [
         execution.check_totals(accounts),
         execution.check_markets(summaries),
-        Execution { state: &excerpt, changes, block, receipts, fault: None }
-            .check_payments(wallets, accounts),
+        Execution { state: &excerpt, changes, block, receipts, fault: None }.check_payments(
+            wallets,
+            accounts,
+            payment_logs,
+            history,
+        ),
     ];
     merge_verdicts(verdicts).err().map(|violation| violation.invariant)
 }
@@ -111,7 +117,9 @@ fn held_amounts_match_holds() {
 fn locked_funds_match_orders() {
     assert_violation(3, |state| state.books[0].orders.update_record(0, |order| *order = Order::zeroed()));
     assert_violation(3, |state| state.books[0].orders.update_record(1, |order| order.quantity += 1));
-    assert_violation(3, |state| state.books[0].seats.update_record(0, |seat| seat.order_count += 1));
+    assert_violation(3, |state| {
+        state.books[0].seats.update_record(0, |seat| seat.order_count_and_is_timed += 1)
+    });
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use bytemuck::Zeroable;
 
 use super::{Outcome, require_condition};
+use crate::deadline::{Clock, Deadline};
 use crate::prefetch::prefetch_item;
 use crate::receipts::{Code, EventTag, Receipts};
 use crate::records::{BUY, MAX_MARKET_ORDERS, Market, Order, SELL, Seat};
@@ -34,7 +35,7 @@ pub struct MatchResult {
 
 pub struct MarketContext<'a> {
     pub rules: &'static Rules,
-    pub slot: u64,
+    pub clock: Clock,
     pub market_id: u32,
     /// The record as of the start of the instruction; only `next_sequence` can be stale.
     pub market: Market,
@@ -85,7 +86,7 @@ impl MarketContext<'_> {
     }
 
     pub fn is_suspended(&self, seat: &Seat) -> bool {
-        self.rules.has_suspension && seat.is_cancel_due(self.slot)
+        self.rules.has_suspension && self.clock.is_due(seat.get_cancel_deadline())
     }
 
     /// Returns `None` unless the market is full.
@@ -102,7 +103,7 @@ impl MarketContext<'_> {
         self.find_eviction_candidate(quote).is_none_or(|index| {
             let candidate = &self.book.orders[index as usize];
             let is_better = candidate.price != quote.price && crosses_price(quote, candidate.price);
-            self.rules.has_eviction && (candidate.side != quote.side || is_better)
+            self.rules.has_eviction && (candidate.get_side() != quote.side || is_better)
         })
     }
 
@@ -134,7 +135,7 @@ impl MarketContext<'_> {
         require_condition(crossed_indexes.next().is_none(), Code::LimitExceeded)
     }
 
-    pub fn rest_quote(&mut self, seat: u32, quote: Quote, expiry_slot: u64) {
+    pub fn rest_quote(&mut self, seat: u32, quote: Quote, expiry: Deadline) {
         if let Some(index) = self.find_eviction_candidate(&quote).filter(|_| self.rules.has_eviction) {
             self.cancel_order(index);
         }
@@ -144,13 +145,12 @@ impl MarketContext<'_> {
             let funds = seat.get_funds_mut(side);
             funds.free -= requirement;
             funds.locked += requirement;
-            seat.order_count += 1;
+            seat.order_count_and_is_timed += 1;
             seat.wallet
         });
         let sequence = self.markets.update_record(self.market_id, Market::take_sequence);
-        let expiry_slot_bytes = Order::encode_expiry_slot(expiry_slot);
-        let order =
-            Order { price, quantity, sequence, client_order_id, seat, wallet, side, expiry_slot_bytes };
+        let side_and_expiry = Order::pack_fields(side, expiry);
+        let order = Order { price, quantity, sequence, client_order_id, seat, wallet, side_and_expiry };
         let vacant_index = self.book.orders.get_lookup().vacant.find_lowest();
         self.book.orders.store_record(vacant_index, order);
         self.receipts.emit_order(EventTag::OrderPlaced, self.market_id, &order, &[quantity]);
@@ -171,10 +171,10 @@ impl MarketContext<'_> {
             return;
         }
         let removed_quantity = order.quantity - remaining;
-        let amount = self.compute_payment(order.side, order.price, removed_quantity);
+        let amount = self.compute_payment(order.get_side(), order.price, removed_quantity);
         self.book.orders.update_record(index, |order| order.quantity = remaining);
         self.book.seats.update_record(order.seat, |seat| {
-            let funds = seat.get_funds_mut(order.side);
+            let funds = seat.get_funds_mut(order.get_side());
             funds.locked -= amount;
             funds.free += amount;
         });
@@ -188,12 +188,12 @@ impl MarketContext<'_> {
 
     fn remove_order(&mut self, index: u32, tag: EventTag) {
         let order = self.book.orders.update_record(index, |order| std::mem::replace(order, Order::zeroed()));
-        let locked_amount = self.compute_payment(order.side, order.price, order.quantity);
+        let locked_amount = self.compute_payment(order.get_side(), order.price, order.quantity);
         self.book.seats.update_record(order.seat, |seat| {
-            let funds = seat.get_funds_mut(order.side);
+            let funds = seat.get_funds_mut(order.get_side());
             funds.locked -= locked_amount;
             funds.free += locked_amount;
-            seat.order_count -= 1;
+            seat.order_count_and_is_timed -= 1;
         });
         self.receipts.emit_order(tag, self.market_id, &order, &[order.quantity]);
     }
@@ -201,7 +201,7 @@ impl MarketContext<'_> {
     /// Cancels the orders of `seat` that `is_selected`, by ascending `sequence`.
     pub fn cancel_seat_orders(&mut self, seat: u32, mut is_selected: impl FnMut(&Order) -> bool) {
         let orders = &self.book.orders;
-        let mut queue = Vec::with_capacity(self.book.seats[seat as usize].order_count as usize);
+        let mut queue = Vec::with_capacity(self.book.seats[seat as usize].get_order_count() as usize);
         for index in orders.get_lookup().iter_seat(seat) {
             prefetch_item(orders, index as usize);
             [BUY, SELL]
@@ -211,7 +211,7 @@ impl MarketContext<'_> {
         }
         queue.retain_mut(|(sequence, index)| {
             let order = &orders[*index as usize];
-            orders.get_lookup().get_side(order.side).prefetch_node(*index);
+            orders.get_lookup().get_side(order.get_side()).prefetch_node(*index);
             *sequence = order.sequence;
             is_selected(order)
         });
@@ -222,7 +222,8 @@ impl MarketContext<'_> {
     }
 
     fn is_stale(&self, order: &Order) -> bool {
-        (1..self.slot).contains(&order.get_expiry_slot())
+        let expiry = order.get_expiry();
+        (expiry.value != 0 && self.clock.has_expired(expiry))
             || (self.rules.are_suspended_orders_stale
                 && self.is_suspended(&self.book.seats[order.seat as usize]))
     }
@@ -275,12 +276,12 @@ impl MarketContext<'_> {
     fn fill_order(&mut self, index: u32, order: Order, taker: &mut MatchResult) {
         let quantity = order.quantity.min(taker.remainder);
         let remaining = order.quantity - quantity;
-        let maker_payment = self.compute_payment(order.side, order.price, quantity);
-        let taker_payment = self.compute_payment(get_opposite(order.side), order.price, quantity);
+        let maker_payment = self.compute_payment(order.get_side(), order.price, quantity);
+        let taker_payment = self.compute_payment(get_opposite(order.get_side()), order.price, quantity);
         self.book.seats.update_record(order.seat, |seat| {
-            seat.get_funds_mut(order.side).locked -= maker_payment;
-            seat.get_funds_mut(get_opposite(order.side)).free += taker_payment;
-            seat.order_count -= u16::from(remaining == 0);
+            seat.get_funds_mut(order.get_side()).locked -= maker_payment;
+            seat.get_funds_mut(get_opposite(order.get_side())).free += taker_payment;
+            seat.order_count_and_is_timed -= u16::from(remaining == 0);
         });
         let new_order = if remaining == 0 { Order::zeroed() } else { Order { quantity: remaining, ..order } };
         self.book.orders.update_record(index, |record| *record = new_order);

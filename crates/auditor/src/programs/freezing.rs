@@ -3,7 +3,7 @@
 use super::book::MarketContext;
 use super::{Interpreter, Outcome, require_condition};
 use crate::receipts::{Code, EventTag};
-use crate::records::{ACTIVE, FROZEN};
+use crate::records::{ACTIVE, Deadline, FROZEN};
 use crate::transaction::Transaction;
 
 /// After cancelling this many orders, `freeze_wallet` suspends the remaining seats instead.
@@ -72,20 +72,21 @@ impl Interpreter<'_> {
         is_frozen: bool,
     ) -> Outcome {
         self.freeze_account(transaction, asset, account, is_frozen)?;
-        let (wallet, slot) = (self.state.accounts.get_record(account).wallet, self.slot);
+        let wallet = self.state.accounts.get_record(account).wallet;
         let (mut market, mut cancelled_count) = (0, 0);
         while let Ok(mut context) = self.get_market_context(market) {
             market += 1;
             let Ok(seat_index) = set_seat_flag(&mut context, wallet, asset, is_frozen) else { continue };
             let seat = context.book.seats[seat_index as usize];
-            if !is_frozen || seat.order_count == 0 {
+            if !is_frozen || seat.get_order_count() == 0 {
                 continue;
             }
             if cancelled_count < CANCELLATION_QUOTA {
-                cancelled_count += usize::from(seat.order_count);
+                cancelled_count += usize::from(seat.get_order_count());
                 context.cancel_seat_orders(seat_index, |_| true);
-            } else if !seat.is_cancel_due(slot) {
-                context.book.seats.update_record(seat_index, |seat| seat.cancel_at_slot = slot);
+            } else if !context.is_suspended(&seat) {
+                let deadline = Deadline::from_slot(context.clock.slot);
+                context.book.seats.update_record(seat_index, |seat| seat.set_cancel_deadline(deadline));
             }
         }
         Ok(())

@@ -12,44 +12,63 @@ use crate::validators::{Approval, ChangeApproval, Governance, ValidatorChange, V
 const CHANGE_DOMAIN: u8 = 8;
 const SLOTS_PER_WINDOW: u64 = 4;
 
+/// Runs check 3, and sets the approval of `validator`. Returns whether over 2/3 of the stake now has that approval.
+pub(super) fn add_approval(
+    governance: &mut Governance,
+    validator: u16,
+    signature: &[u8; 64],
+    approval: Approval,
+) -> Outcome<bool> {
+    let (id, Governance { set, approvals }) = (usize::from(validator), governance);
+    let is_authorized = set.members.get(id).is_some_and(|member| {
+        let item = SignedDigest::new(&member.key, signature, CHANGE_DOMAIN, &approval.digest);
+        member.stake > 0
+            && approvals[id].proposal_slot < approval.proposal_slot
+            && verify_signatures_with_library(&[item])[0]
+    });
+    require_condition(is_authorized, Code::NotAuthorized)?;
+    approvals[id] = approval;
+    let approvers = set.members.iter().zip(&*approvals).filter(|(_, other)| **other == approval);
+    let approving_stake: u128 = approvers.map(|(member, _)| u128::from(member.stake)).sum();
+    Ok(3 * approving_stake > 2 * set.compute_total_stake())
+}
+
 impl Interpreter<'_> {
-    #[cold]
-    pub(super) fn approve_change(&mut self, approval: &ChangeApproval) -> Outcome {
-        let ChangeApproval { change, change_bytes, validator, signature } = approval;
-        let genesis = self.state.genesis.as_ref().expect("`execute_block` requires the genesis");
-        let mut governance = self
+    fn get_genesis(&self) -> &GenesisValidators {
+        self.state.genesis.as_ref().expect("`execute_block` requires the genesis")
+    }
+
+    /// Runs check 1, and returns the governance record, or that of set 0.
+    pub(super) fn copy_started_governance(&self) -> Outcome<Governance> {
+        let governance = self
             .state
             .governance
             .as_deref()
             .cloned()
-            .unwrap_or_else(|| Governance::from_set(genesis.build_set()));
+            .unwrap_or_else(|| Governance::from_set(self.get_genesis().build_set()));
         let set = &governance.set;
         let has_min_fee = set.number == 0 || self.state.global.min_fee == set.min_fee;
-        require_condition(self.slot >= set.start_slot && has_min_fee, Code::ChangePending)?;
+        require_condition(self.clock.slot >= set.start_slot && has_min_fee, Code::ChangePending)?;
+        Ok(governance)
+    }
+
+    #[cold]
+    pub(super) fn approve_change(&mut self, approval: &ChangeApproval) -> Outcome {
+        let ChangeApproval { change, change_bytes, validator, signature } = approval;
+        let mut governance = self.copy_started_governance()?;
         require_condition(
-            set.number.checked_add(1) == Some(change.number)
-                && change.proposal_slot <= self.slot
+            governance.set.number.checked_add(1) == Some(change.number)
+                && change.proposal_slot <= self.clock.slot
                 && (128..=1 << 24).contains(&change.delay_windows),
             Code::InvalidParameter,
         )?;
         let digest = blake3::keyed_hash(&self.state.chain_id, change_bytes).into();
-        let (id, approval) =
-            (usize::from(*validator), Approval { digest, proposal_slot: change.proposal_slot });
-        let is_authorized = set.members.get(id).is_some_and(|member| {
-            let item = SignedDigest::new(&member.key, signature, CHANGE_DOMAIN, &digest);
-            member.stake > 0
-                && governance.approvals[id].proposal_slot < change.proposal_slot
-                && verify_signatures_with_library(&[item])[0]
-        });
-        require_condition(is_authorized, Code::NotAuthorized)?;
+        let approval = Approval { digest, proposal_slot: change.proposal_slot };
+        let has_quorum = add_approval(&mut governance, *validator, signature, approval)?;
         require_condition(!change.members.iter().any(|member| is_weak_key(member.key)), Code::InvalidKey)?;
-        let next_set = build_next_set(genesis, set, change, self.slot).ok_or(Code::InvalidParameter)?;
-
-        governance.approvals[id] = approval;
-        let approvers =
-            set.members.iter().zip(&governance.approvals).filter(|(_, other)| **other == approval);
-        let approving_stake: u128 = approvers.map(|(member, _)| u128::from(member.stake)).sum();
-        if 3 * approving_stake > 2 * set.compute_total_stake() {
+        let next_set = build_next_set(self.get_genesis(), &governance.set, change, self.clock.slot)
+            .ok_or(Code::InvalidParameter)?;
+        if has_quorum {
             self.receipts.emit_event(EventTag::SetScheduled, &[next_set.number], &[next_set.start_slot]);
             governance = Governance::from_set(next_set);
         }
@@ -60,7 +79,7 @@ impl Interpreter<'_> {
     pub(super) fn apply_min_fee(&mut self) {
         if let Some(Governance { set, .. }) = self.state.governance.as_deref()
             && set.number != 0
-            && self.slot >= set.start_slot
+            && self.clock.slot >= set.start_slot
         {
             self.state.global.min_fee = set.min_fee;
         }

@@ -7,7 +7,7 @@ use crate::receipts::{Code, EventTag};
 use crate::records::Policy;
 use crate::transaction::Transaction;
 
-fn is_approved(policy: &Policy, is_signer: impl Fn(u32) -> bool) -> bool {
+pub(super) fn is_approved(policy: &Policy, is_signer: impl Fn(u32) -> bool) -> bool {
     let signer_count = policy.iter_guardians().filter(|guardian| is_signer(*guardian)).count();
     policy.threshold != 0 && signer_count >= policy.threshold.into()
 }
@@ -33,7 +33,8 @@ impl Interpreter<'_> {
         threshold: u8,
         requires_approval: bool,
     ) -> Outcome {
-        let (sender, wallets) = (transaction.sender.wallet, &mut self.state.wallets);
+        let (sender, wallets) = (transaction.sender.wallet, &self.state.wallets);
+        self.check_required_acceptance(transaction, sender)?;
         require_condition(
             guardians.iter().all(|id| wallets.copy_record(*id).is_some()),
             Code::UnknownWallet,
@@ -51,14 +52,34 @@ impl Interpreter<'_> {
         require_condition(is_valid, Code::InvalidParameter)?;
         let is_signer = |wallet| transaction.has_signer(wallet);
         require_condition(!requires_approval || is_approved(&policy, is_signer), Code::NotAuthorized)?;
-        match wallets.get_record(sender).policy.checked_sub(1) {
-            Some(index) => self.state.policies.update_record(index, |record| *record = policy),
-            None => {
-                let index = self.state.policies.append_record(policy);
-                wallets.update_record(sender, |wallet| wallet.policy = index + 1);
+        let old_policy = self.update_policy(sender, |record| {
+            std::mem::replace(record, Policy { flags: record.flags, ..policy })
+        })?;
+        if self.rules.has_guardian_events {
+            for (listed, other, is_added) in [(old_policy, policy, false), (policy, old_policy, true)] {
+                for guardian in
+                    listed.iter_guardians().filter(|id| other.iter_guardians().all(|other| other != *id))
+                {
+                    self.receipts.emit_flag(EventTag::GuardiansChanged, &[sender, guardian], is_added);
+                }
             }
         }
         Ok(())
+    }
+
+    /// Applies `change` to the policy of `wallet`. It first appends one if the wallet has none and the capacity allows.
+    pub(super) fn update_policy<R>(
+        &mut self,
+        wallet: u32,
+        change: impl FnOnce(&mut Policy) -> R,
+    ) -> Outcome<R> {
+        let mut number = self.state.wallets.get_record(wallet).policy;
+        if number == 0 {
+            self.check_capacity(self.state.policies.len(), |capacity| capacity.max_policies)?;
+            number = self.state.policies.append_record(Policy::zeroed()) + 1;
+            self.state.wallets.update_record(wallet, |record| record.policy = number);
+        }
+        Ok(self.state.policies.update_record(number - 1, change))
     }
 
     pub(super) fn recover_wallet(

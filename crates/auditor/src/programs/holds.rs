@@ -4,11 +4,15 @@ use bytemuck::Zeroable;
 
 use super::{Interpreter, Outcome, require_condition};
 use crate::receipts::{CloseReason, Code, EventTag};
-use crate::records::Hold;
+use crate::records::{Account, Deadline, Hold, HoldTerms};
 use crate::rules::Rules;
 use crate::transaction::{HoldKey, Leg, Transaction};
 
 const MAX_EXPIRIES_PER_BLOCK: usize = 4096;
+/// A timed hold has the limit and the fee of one whose slots last this long.
+const NOMINAL_SLOT_MS: u64 = 10;
+/// The `hold_id` of a hold with a payment id is this plus the index of its record.
+const FIRST_RECORDED_HOLD_ID: u64 = 1 << 51;
 /// In versions 2 to 4, the live holds per `from` account while the table is less than half full, and afterwards.
 const ACCOUNT_HOLD_LIMITS: [u32; 2] = [16_384, 16];
 /// From version 3, the fee of a hold depends on its lifetime while at least this many holds are live.
@@ -37,28 +41,60 @@ fn compute_hold_fee_units(
     wallet_factor.max(compute_table_factor(rules, live_count))
 }
 
+/// Returns how many of the units of `deadline` count as one slot.
+fn get_units_per_slot(deadline: Deadline) -> u64 {
+    if deadline.is_timed { NOMINAL_SLOT_MS } else { 1 }
+}
+
 impl Interpreter<'_> {
-    pub(super) fn place_hold(&mut self, transaction: &Transaction, leg: Leg, expiry_slot: u64) -> Outcome {
-        let account = self.check_route(transaction, leg)?;
-        require_condition(expiry_slot >= self.slot, Code::HoldExpired)?;
+    pub(super) fn place_hold(
+        &mut self,
+        transaction: &Transaction,
+        leg: Leg,
+        expiry: Deadline,
+        has_terms: bool,
+    ) -> Outcome {
+        let account = self.check_route(transaction, leg, false)?;
+        require_condition(!self.clock.has_expired(expiry), Code::HoldExpired)?;
         require_condition(account.wallet == transaction.sender.wallet, Code::NotAuthorized)?;
-        let lookup = self.state.holds.get_lookup();
-        require_condition(expiry_slot - self.slot <= self.rules.max_hold_slots, Code::InvalidParameter)?;
+        let (lookup, lifetime) = (self.state.holds.get_lookup(), self.check_lifetime(expiry)?);
         if self.rules.has_account_hold_limit {
             let limit = ACCOUNT_HOLD_LIMITS[usize::from(lookup.by_id.len() >= self.rules.max_live_holds / 2)];
             let hold_count = lookup.count_by_payer.get_count(leg.from);
             require_condition(hold_count < limit, Code::LimitExceeded)?;
         }
         require_condition(lookup.by_id.len() < self.rules.max_live_holds, Code::LimitExceeded)?;
-        self.check_hold_fee(transaction, account.wallet, expiry_slot - self.slot)?;
+        self.check_hold_fee(transaction, account.wallet, lifetime / get_units_per_slot(expiry))?;
         let vacant_index = lookup.vacant.find_lowest();
         let Leg { from, to, amount } = leg;
-        let hold = Hold { from, to, hold_id: transaction.nonce, amount, expiry_slot };
+        let payment = transaction.get_payments().first();
+        let hold_id =
+            if payment.is_some() { FIRST_RECORDED_HOLD_ID + self.record_index } else { transaction.nonce };
+        let hold = Hold::new(from, to, hold_id, amount, expiry).with_terms(has_terms);
         self.state.accounts.update_record(from, |account| account.held += amount);
-        self.state.holds.store_record(vacant_index, hold);
+        let index = self.state.holds.store_record(vacant_index, hold);
         self.state.wallet_hold_counts.increment_count(account.wallet);
-        self.receipts.emit_hold(EventTag::HoldPlaced, &hold);
+        self.receipts.emit_hold([EventTag::HoldPlaced, EventTag::TimedHoldPlaced], &hold);
+        if has_terms {
+            let terms_hash = payment.expect("request_acceptance has a payment id").terms_hash;
+            let terms = &mut self.state.extensions.hold_terms;
+            terms.store_record(
+                terms.get_lookup().vacant.find_lowest(),
+                HoldTerms { hold: index + 1, terms_hash, pad: [0; 8] },
+            );
+            self.receipts.emit_hold_event(EventTag::AcceptanceRequested, &hold, &terms_hash);
+        }
         Ok(())
+    }
+
+    /// Checks the limit on an `expiry` that has not passed, and returns the slots or milliseconds until then.
+    fn check_lifetime(&self, expiry: Deadline) -> Outcome<u64> {
+        let lifetime = expiry.value - self.clock.get_now(expiry);
+        require_condition(
+            lifetime.div_ceil(get_units_per_slot(expiry)) <= self.rules.max_hold_slots,
+            Code::InvalidParameter,
+        )?;
+        Ok(lifetime)
     }
 
     /// Checks that the fee pays for `lifetime_slots` of a hold on an account of `wallet`.
@@ -73,20 +109,23 @@ impl Interpreter<'_> {
         require_condition(u128::from(transaction.fee) >= required_fee, Code::LimitExceeded)
     }
 
-    /// Returns the table index of a live hold, if `signing_account`, which is one of its two, belongs to a signer.
-    fn find_authorized_hold(
-        &self,
-        transaction: &Transaction,
-        key: HoldKey,
-        signing_account: u32,
-    ) -> Outcome<u32> {
-        let by_id = &self.state.holds.get_lookup().by_id;
-        let index = by_id.get(&(key.from, key.to, key.hold_id)).ok_or(Code::UnknownHold)?;
-        require_condition(
-            transaction.has_signer(self.get_account(signing_account)?.wallet),
-            Code::NotAuthorized,
-        )?;
-        Ok(*index)
+    /// Returns the table index and the record of a live hold whose `has_terms` is as given.
+    pub(super) fn find_hold(&self, key: HoldKey, has_terms: bool) -> Outcome<(u32, Hold)> {
+        let index = *self.state.holds.get_lookup().by_id.get(&key.get_fields()).ok_or(Code::UnknownHold)?;
+        let hold = self.state.holds[index as usize];
+        require_condition(hold.has_terms() == has_terms, Code::WrongHoldKind)?;
+        Ok((index, hold))
+    }
+
+    fn check_account_signer(&self, transaction: &Transaction, account: u32) -> Outcome {
+        require_condition(transaction.has_signer(self.get_account(account)?.wallet), Code::NotAuthorized)
+    }
+
+    /// Checks that neither account of a live hold is frozen, and returns them.
+    pub(super) fn check_hold_accounts(&self, key: HoldKey) -> Outcome<(Account, Account)> {
+        let (from, to) = (self.get_account(key.from)?, self.get_account(key.to)?);
+        require_condition(!from.is_frozen() && !to.is_frozen(), Code::Frozen)?;
+        Ok((from, to))
     }
 
     pub(super) fn capture_hold(
@@ -96,16 +135,14 @@ impl Interpreter<'_> {
         amount: u64,
         keeps_remainder: bool,
     ) -> Outcome {
-        let index = self.find_authorized_hold(transaction, key, key.to)?;
-        let hold = self.state.holds[index as usize];
-        require_condition(hold.expiry_slot >= self.slot, Code::HoldExpired)?;
+        let (index, hold) = self.find_hold(key, false)?;
+        self.check_account_signer(transaction, key.to)?;
+        require_condition(!self.clock.has_expired(hold.get_expiry()), Code::HoldExpired)?;
         require_condition((1..=hold.amount).contains(&amount), Code::InvalidAmount)?;
-        require_condition(
-            !self.get_account(key.from)?.is_frozen() && !self.get_account(key.to)?.is_frozen(),
-            Code::Frozen,
-        )?;
+        let (from, to) = self.check_hold_accounts(key)?;
+        self.check_credit(transaction, Some(from.wallet), to.wallet)?;
         if keeps_remainder && amount < hold.amount {
-            self.change_hold(index, Hold { amount: hold.amount - amount, ..hold });
+            self.change_hold(index, hold.with_amount(hold.amount - amount));
         } else {
             self.close_hold(index, CloseReason::Captured);
         }
@@ -119,19 +156,22 @@ impl Interpreter<'_> {
         transaction: &Transaction,
         key: HoldKey,
         added_amount: u64,
-        expiry_slot: u64,
+        expiry: Deadline,
     ) -> Outcome {
-        let index = self.find_authorized_hold(transaction, key, key.from)?;
-        let (mut hold, payer) = (self.state.holds[index as usize], self.get_account(key.from)?);
-        require_condition(hold.expiry_slot >= self.slot, Code::HoldExpired)?;
-        require_condition(!payer.is_frozen() && !self.get_account(key.to)?.is_frozen(), Code::Frozen)?;
+        let (index, mut hold) = self.find_hold(key, false)?;
+        let old_expiry = hold.get_expiry();
+        require_condition(expiry.value == 0 || expiry.is_timed == old_expiry.is_timed, Code::WrongHoldKind)?;
+        self.check_account_signer(transaction, key.from)?;
+        require_condition(!self.clock.has_expired(old_expiry), Code::HoldExpired)?;
+        let (payer, _) = self.check_hold_accounts(key)?;
         require_condition(payer.get_available() >= added_amount, Code::InsufficientFunds)?;
-        if expiry_slot > hold.expiry_slot {
-            require_condition(expiry_slot - self.slot <= self.rules.max_hold_slots, Code::InvalidParameter)?;
-            self.check_hold_fee(transaction, payer.wallet, expiry_slot - hold.expiry_slot)?;
-            hold.expiry_slot = expiry_slot;
+        if expiry.value > old_expiry.value {
+            self.check_lifetime(expiry)?;
+            let added_slots = (expiry.value - old_expiry.value) / get_units_per_slot(expiry);
+            self.check_hold_fee(transaction, payer.wallet, added_slots)?;
+            hold = hold.with_expiry_value(expiry.value);
         }
-        self.change_hold(index, Hold { amount: hold.amount + added_amount, ..hold });
+        self.change_hold(index, hold.with_amount(hold.amount + added_amount));
         Ok(())
     }
 
@@ -141,31 +181,32 @@ impl Interpreter<'_> {
             self.state.holds.update_record(index, |record| std::mem::replace(record, hold)).amount;
         self.state
             .accounts
-            .update_record(hold.from, |account| account.held = account.held - old_amount + hold.amount);
-        self.receipts.emit_hold(EventTag::HoldChanged, &hold);
+            .update_record(hold.get_from(), |account| account.held = account.held - old_amount + hold.amount);
+        self.receipts.emit_hold([EventTag::HoldChanged, EventTag::TimedHoldChanged], &hold);
     }
 
     pub(super) fn void_hold(&mut self, transaction: &Transaction, key: HoldKey) -> Outcome {
-        let index = self.find_authorized_hold(transaction, key, key.to)?;
+        let (index, _) = self.find_hold(key, false)?;
+        self.check_account_signer(transaction, key.to)?;
         self.close_hold(index, CloseReason::Voided);
         Ok(())
     }
 
     pub(super) fn close_expired_holds(&mut self) {
         for _ in 0..MAX_EXPIRIES_PER_BLOCK {
-            match self.state.holds.get_lookup().by_expiry.first() {
-                Some(&(expiry_slot, index)) if expiry_slot <= self.slot => {
-                    self.close_hold(index, CloseReason::Expired)
-                }
-                _ => break,
-            }
+            let Some(index) = self.state.holds.get_lookup().by_expiry.find_due(self.clock) else { break };
+            self.close_hold(index, CloseReason::Expired);
         }
     }
 
-    fn close_hold(&mut self, index: u32, reason: CloseReason) {
+    pub(super) fn close_hold(&mut self, index: u32, reason: CloseReason) {
         let hold = self.state.holds.update_record(index, |hold| std::mem::replace(hold, Hold::zeroed()));
-        self.state.accounts.update_record(hold.from, |account| account.held -= hold.amount);
-        self.state.wallet_hold_counts.decrement_count(self.state.accounts.get_record(hold.from).wallet);
+        self.state.accounts.update_record(hold.get_from(), |account| account.held -= hold.amount);
+        self.state.wallet_hold_counts.decrement_count(self.state.accounts.get_record(hold.get_from()).wallet);
+        let terms = &mut self.state.extensions.hold_terms;
+        if let Some(terms_index) = terms.get_lookup().by_hold.get(&index).copied() {
+            terms.update_record(terms_index, |terms| *terms = HoldTerms::zeroed());
+        }
         self.receipts.emit_hold_closed(&hold, reason);
     }
 }

@@ -12,7 +12,9 @@ use crate::transaction::{Instruction, Transaction};
 impl Interpreter<'_> {
     #[inline]
     pub(super) fn has_trade_nonce(&self, transaction: &Transaction) -> bool {
-        TRADE_NONCES.contains(&transaction.nonce) && self.rules.has_trade_nonces
+        TRADE_NONCES.contains(&transaction.nonce)
+            && self.rules.has_trade_nonces
+            && transaction.find_sequence().is_none()
     }
 
     /// Returns the trade sequence of `wallet`, or the one that opening it would append.
@@ -48,7 +50,8 @@ impl Interpreter<'_> {
             let is_revocation = matches!(transaction.instruction, Instruction::RevokeTradeKey { .. });
             return key == sender.key && is_revocation && transaction.is_declared;
         }
-        has_trade_nonce == is_granted
+        (has_trade_nonce || transaction.find_sequence().is_some()) == is_granted
+            && !transaction.has_payment_fields()
             && key == sender.trade_key
             && key != ZERO
             && self.has_exact_fee(transaction, fee_units)

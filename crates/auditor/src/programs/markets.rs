@@ -5,7 +5,7 @@ use bytemuck::Zeroable;
 use super::book::{MarketContext, get_opposite};
 use super::{Interpreter, Outcome, require_condition};
 use crate::receipts::{Code, EventTag};
-use crate::records::{Account, BUY, SELL, Seat};
+use crate::records::{Account, BUY, Deadline, SELL, Seat};
 use crate::transaction::{NewOrder, Quote, TimeInForce, Transaction};
 
 const MAX_SEAT_ORDERS: u16 = 20_000;
@@ -16,7 +16,7 @@ impl Interpreter<'_> {
     pub(super) fn get_market_context(&mut self, market_id: u32) -> Outcome<MarketContext<'_>> {
         Ok(MarketContext {
             rules: self.rules,
-            slot: self.slot,
+            clock: self.clock,
             market_id,
             market: *self.state.markets.find_record(market_id).ok_or(Code::UnknownMarket)?,
             markets: &mut self.state.markets,
@@ -80,6 +80,11 @@ impl Interpreter<'_> {
     ) -> Outcome {
         let (account, side) = self.check_seat_transfer(sender, market_id, account_id, amount)?;
         require_condition(account.get_available() >= amount, Code::InsufficientFunds)?;
+        let (seats, market_count) =
+            (&self.state.books[market_id as usize].seats, self.state.markets.len() as u32);
+        if !seats.get_lookup().by_wallet.contains_key(&sender) {
+            self.check_capacity(seats.len(), |capacity| capacity.max_seats / market_count)?;
+        }
         let context = self.get_market_context(market_id)?;
         let seat_index = match context.find_seat(sender) {
             Ok((index, _)) => index,
@@ -110,21 +115,21 @@ impl Interpreter<'_> {
         &mut self,
         sender: u32,
         order: &NewOrder,
-        expiry_slot: u64,
+        expiry: Deadline,
     ) -> Outcome {
         self.get_trading_context(order.market)?;
         require_condition(
-            order.time_in_force.can_rest() && (1..1 << 56).contains(&expiry_slot),
+            order.time_in_force.can_rest() && (1..1 << 56).contains(&expiry.value),
             Code::InvalidParameter,
         )?;
-        require_condition(expiry_slot >= self.slot, Code::OrderExpired)?;
-        self.place_order(sender, order, expiry_slot)
+        require_condition(!self.clock.has_expired(expiry), Code::OrderExpired)?;
+        self.place_order(sender, order, expiry)
     }
 
-    pub(super) fn place_order(&mut self, sender: u32, order: &NewOrder, expiry_slot: u64) -> Outcome {
+    pub(super) fn place_order(&mut self, sender: u32, order: &NewOrder, expiry: Deadline) -> Outcome {
         let requirement = self.get_trading_context(order.market)?.check_quote(&order.quote)?;
         match order.funding_accounts {
-            None => self.place_seat_order(sender, order, requirement, expiry_slot),
+            None => self.place_seat_order(sender, order, requirement, expiry),
             Some(accounts) => self.place_account_order(sender, order, requirement, accounts),
         }
     }
@@ -134,7 +139,7 @@ impl Interpreter<'_> {
         sender: u32,
         order: &NewOrder,
         requirement: u64,
-        expiry_slot: u64,
+        expiry: Deadline,
     ) -> Outcome {
         let mut context = self.get_market_context(order.market)?;
         let quote = order.quote;
@@ -148,7 +153,7 @@ impl Interpreter<'_> {
                 Code::DuplicateOrderId,
             )?;
             require_condition(
-                context.can_fit(&quote) && seat.order_count < MAX_SEAT_ORDERS,
+                context.can_fit(&quote) && seat.get_order_count() < MAX_SEAT_ORDERS,
                 Code::LimitExceeded,
             )?;
         }
@@ -162,7 +167,7 @@ impl Interpreter<'_> {
             });
         }
         if can_rest && result.remainder > 0 {
-            context.rest_quote(seat_index, Quote { quantity: result.remainder, ..quote }, expiry_slot);
+            context.rest_quote(seat_index, Quote { quantity: result.remainder, ..quote }, expiry);
         }
         Ok(())
     }
@@ -220,8 +225,7 @@ impl Interpreter<'_> {
         let mut market_id = 0;
         while let Ok(mut context) = self.get_market_context(market_id) {
             while context.receipts.event_count < MAX_BLOCK_EVENTS
-                && let Some(&(expiry_slot, index)) = context.book.orders.get_lookup().by_expiry.first()
-                && expiry_slot <= context.slot
+                && let Some(index) = context.book.orders.get_lookup().by_expiry.find_due(context.clock)
             {
                 context.expire_order(index);
             }
@@ -229,13 +233,14 @@ impl Interpreter<'_> {
         }
     }
 
-    pub(super) fn schedule_cancel(&mut self, sender: u32, market_id: u32, cancel_at_slot: u64) -> Outcome {
+    pub(super) fn schedule_cancel(&mut self, sender: u32, market_id: u32, deadline: Deadline) -> Outcome {
         let context = self.get_market_context(market_id)?;
         let (seat_index, seat) = context.find_seat(sender)?;
-        let has_stale_orders =
-            context.rules.are_suspended_orders_stale && context.is_suspended(&seat) && seat.order_count > 0;
+        let has_stale_orders = context.rules.are_suspended_orders_stale
+            && context.is_suspended(&seat)
+            && seat.get_order_count() > 0;
         require_condition(!has_stale_orders, Code::SeatSuspended)?;
-        context.book.seats.update_record(seat_index, |seat| seat.cancel_at_slot = cancel_at_slot);
+        context.book.seats.update_record(seat_index, |seat| seat.set_cancel_deadline(deadline));
         Ok(())
     }
 
@@ -246,7 +251,10 @@ impl Interpreter<'_> {
                 && let Some(seat_index) = find_due_seat(&context)
             {
                 if !context.rules.has_suspension {
-                    context.book.seats.update_record(seat_index, |seat| seat.cancel_at_slot = 0);
+                    context
+                        .book
+                        .seats
+                        .update_record(seat_index, |seat| seat.set_cancel_deadline(Deadline::NONE));
                 }
                 context.cancel_seat_orders(seat_index, |_| true);
             }
@@ -270,5 +278,5 @@ fn find_due_seat(context: &MarketContext) -> Option<u32> {
     } else {
         &lookup.by_cancel_slot
     };
-    seats.first().filter(|(cancel_at_slot, _)| *cancel_at_slot <= context.slot).map(|(_, index)| *index)
+    seats.find_due(context.clock)
 }

@@ -3,26 +3,34 @@
 //! Every instruction but `settle` and `atomic_batch` completes its checks before its first write, so a failure has
 //! nothing to undo.
 
+mod acceptance;
 mod atomic_batch;
 mod book;
+mod capacity;
 mod freezing;
 mod governance;
 mod guardians;
 mod holds;
 mod keys;
 mod markets;
+mod payment_ids;
+mod payment_logs;
 mod payments;
 mod quotes;
 mod registry;
+mod sequences;
 
 use std::collections::BTreeSet;
 
+use foldhash::HashMap;
+
 use crate::ZERO;
 use crate::block::{CheckedBlock, Entry};
+use crate::deadline::{Clock, Deadline};
 use crate::fault::Fault;
 use crate::prefetch::prefetch_slice;
 use crate::receipts::{Code, EventTag, Receipts};
-use crate::records::Account;
+use crate::records::{Account, ShortHash, Wallet};
 use crate::rules::Rules;
 use crate::state::State;
 use crate::table::Storage;
@@ -46,7 +54,8 @@ fn are_distinct<T: Ord>(mut items: impl Iterator<Item = T>) -> bool {
 struct Interpreter<'a> {
     state: &'a mut State,
     receipts: Receipts,
-    slot: u64,
+    clock: Clock,
+    height: u64,
     rules: &'static Rules,
     fault: Option<Fault>,
     block_cost: u64,
@@ -57,16 +66,21 @@ struct Interpreter<'a> {
     receipt_index: u16,
     /// The event count of the open receipt above which the running `atomic_batch` fails, or `u32::MAX` outside one.
     max_event_count: u32,
+    /// The log index of the record that the running instruction appends, if it has one payment id.
+    record_index: u64,
+    /// The chain values that this block has computed for positions, by wallet and index.
+    chain_values: HashMap<(u32, u64), Option<ShortHash>>,
 }
 
 /// Applies `block` to `state`, whose tables log the writes.
 pub fn run_block(state: &mut State, block: &CheckedBlock, fault: Option<Fault>) -> Receipts {
     let receipts = Receipts::new(block.entry_count + 1);
-    let slot = block.header.slot;
+
     let mut interpreter = Interpreter {
         state,
         receipts,
-        slot,
+        clock: Clock { slot: block.header.slot, time_ms: block.header.timestamp_ms },
+        height: block.header.height,
         rules: block.header.get_rules(),
         fault,
         block_cost: 0,
@@ -74,6 +88,8 @@ pub fn run_block(state: &mut State, block: &CheckedBlock, fault: Option<Fault>) 
         is_ended: false,
         receipt_index: 0,
         max_event_count: u32::MAX,
+        record_index: 0,
+        chain_values: HashMap::default(),
     };
     let mut non_transfer_indexes = block.non_transfer_indexes.iter().peekable();
     for (index, entry) in block.entries.iter().enumerate() {
@@ -101,6 +117,7 @@ pub fn run_block(state: &mut State, block: &CheckedBlock, fault: Option<Fault>) 
     interpreter.run_scheduled_cancels();
     interpreter.expire_orders();
     interpreter.apply_min_fee();
+    interpreter.remove_expired_sequences();
     interpreter.receipts.close_receipt(&block.block_id, Code::Applied, 0);
     interpreter.receipts
 }
@@ -134,19 +151,19 @@ impl Interpreter<'_> {
     fn run_transaction(&mut self, entry: &Entry) -> Outcome {
         let transaction = entry.transaction.as_ref().ok_or(Code::Malformed)?;
         require_condition(entry.has_valid_signatures, Code::InvalidSignature)?;
-        self.check_admission(transaction, entry.fee_units)?;
-        let sender = transaction.sender.wallet;
-        if self.has_trade_nonce(transaction) {
-            self.update_trade_sequence(sender, |sequence| sequence.nonce += 1);
-        } else {
-            self.state.wallets.update_record(sender, |wallet| wallet.nonce += 1);
-        }
-        if self.state.wallets.get_record(sender).policy != 0 || !transaction.cosigners.is_empty() {
+        let sender = self.check_admission(transaction, entry.fee_units)?;
+        self.consume_nonce(transaction, sender.nonce)?;
+        if sender.policy != 0 || !transaction.cosigners.is_empty() {
             self.check_approvals(transaction)?;
         }
         self.take_fee(transaction, entry.fee_units)?;
         require_condition(transaction.is_declared, Code::UndeclaredResource)?;
-        self.run_instruction(transaction, &transaction.instruction)
+        match &transaction.envelope {
+            Some(envelope) if !envelope.payments.is_empty() => {
+                self.run_with_ids(transaction, envelope, &entry.id)
+            }
+            _ => self.run_instruction(transaction, &transaction.instruction),
+        }
     }
 
     fn compute_required_fee(&self, fee_units: u8) -> u64 {
@@ -160,9 +177,13 @@ impl Interpreter<'_> {
             == self.compute_required_fee(if self.rules.has_units_in_exact_fee { fee_units } else { 1 })
     }
 
-    fn check_admission(&self, transaction: &Transaction, fee_units: u8) -> Outcome {
+    /// Runs the checks of a rejection that precede the nonce's, and returns the sender's wallet.
+    #[inline]
+    fn check_admission(&self, transaction: &Transaction, fee_units: u8) -> Outcome<Wallet> {
         let wallets = &self.state.wallets;
-        require_condition(self.slot <= transaction.expiry_slot, Code::Expired)?;
+        let is_expired = self.clock.has_expired(transaction.expiry)
+            || transaction.find_sequence().is_some_and(|sequence| sequence.deadline_ms <= self.clock.time_ms);
+        require_condition(!is_expired, Code::Expired)?;
         require_condition(transaction.fee >= self.compute_required_fee(fee_units), Code::FeeTooLow)?;
         let sender = wallets.copy_record(transaction.sender.wallet).ok_or(Code::UnknownSigner)?;
         let mut cosigner_keys_match = true;
@@ -172,11 +193,23 @@ impl Interpreter<'_> {
         }
         let sender_key_matches = self.is_sender_key_permitted(transaction, &sender, fee_units);
         require_condition(sender_key_matches && cosigner_keys_match, Code::UnauthorizedKey)?;
-        let next_nonce = match self.has_trade_nonce(transaction) {
-            true => self.get_trade_sequence(transaction.sender.wallet).nonce,
-            false => sender.nonce,
-        };
-        require_condition(transaction.nonce == next_nonce && transaction.nonce != u64::MAX, Code::WrongNonce)
+        Ok(sender)
+    }
+
+    /// Rejects the transaction or consumes its nonce. `wallet_nonce` is the sender's next one.
+    #[inline]
+    fn consume_nonce(&mut self, transaction: &Transaction, wallet_nonce: u64) -> Outcome {
+        let (sender, nonce) = (transaction.sender.wallet, transaction.nonce);
+        if let Some(sequence) = transaction.find_sequence() {
+            self.consume_temporary_nonce(transaction, sequence)?;
+        } else if self.has_trade_nonce(transaction) {
+            require_condition(nonce == self.get_trade_sequence(sender).nonce, Code::WrongNonce)?;
+            self.update_trade_sequence(sender, |sequence| sequence.nonce += 1);
+        } else {
+            require_condition(nonce == wallet_nonce && nonce != u64::MAX, Code::WrongNonce)?;
+            self.state.wallets.update_record(sender, |wallet| wallet.nonce += 1);
+        }
+        Ok(())
     }
 
     fn take_fee(&mut self, transaction: &Transaction, fee_units: u8) -> Outcome {
@@ -222,8 +255,8 @@ impl Interpreter<'_> {
             }
             Mint { asset, account, amount } => self.mint_asset(transaction, asset, account, amount),
             Burn { asset, account, amount } => self.burn_asset(transaction, asset, account, amount),
-            OpenWallet { key } => self.open_wallet(key),
-            OpenAccount { wallet, asset } => self.open_account(wallet, asset),
+            OpenWallet { key } => self.open_wallet(transaction, key),
+            OpenAccount { wallet, asset } => self.open_account(transaction, wallet, asset),
             CreateAsset { issuer, decimals, symbol, is_freezable } => {
                 self.create_asset(transaction, issuer, decimals, symbol, is_freezable)
             }
@@ -232,18 +265,35 @@ impl Interpreter<'_> {
             }
             Deposit { market, account, amount } => self.deposit_funds(sender, market, account, amount),
             Withdraw { market, account, amount } => self.withdraw_funds(sender, market, account, amount),
-            PlaceOrder(ref order) => self.place_order(sender, order, 0),
+            PlaceOrder(ref order) => self.place_order(sender, order, Deadline::NONE),
             CancelOrder { market, client_order_id } => self.cancel_order(sender, market, client_order_id),
             ReplaceQuotes { market, ref quotes } => self.replace_quotes(sender, market, quotes),
-            ScheduleCancel { market, cancel_at_slot } => self.schedule_cancel(sender, market, cancel_at_slot),
-            PlaceHold { leg, expiry_slot } => self.place_hold(transaction, leg, expiry_slot),
+            ScheduleCancel { market, deadline } => self.schedule_cancel(sender, market, deadline),
+            PlaceHold { leg, expiry, has_terms } => self.place_hold(transaction, leg, expiry, has_terms),
             CaptureHold { hold, amount, keeps_remainder } => {
                 self.capture_hold(transaction, hold, amount, keeps_remainder)
             }
-            ExtendHold { hold, added_amount, expiry_slot } => {
-                self.extend_hold(transaction, hold, added_amount, expiry_slot)
+            ExtendHold { hold, added_amount, expiry } => {
+                self.extend_hold(transaction, hold, added_amount, expiry)
             }
             VoidHold { hold } => self.void_hold(transaction, hold),
+            AcceptHold { hold, terms_hash } => self.accept_hold(transaction, hold, terms_hash),
+            RejectHold { hold, terms_hash, reason } => {
+                self.reject_hold(transaction, hold, terms_hash, reason)
+            }
+            SetAcceptance { requires_acceptance } => self.set_acceptance(transaction, requires_acceptance),
+            ReservePaymentLog { account, page_count, max_step, max_deposit } => {
+                self.reserve_payment_log(sender, account, page_count, max_step, max_deposit)
+            }
+            ReleasePaymentLog { account, page_count, max_step } => {
+                self.release_payment_log(sender, account, page_count, max_step)
+            }
+            CancelPayments | ImportPayments { .. } => unreachable!("they are malformed without payment ids"),
+            ApproveCapacity(ref approval) => self.approve_capacity(approval),
+            SetRegistrar { wallet, is_registrar } => self.set_registrar(transaction, wallet, is_registrar),
+            RestrictOpening { is_opening_restricted } => {
+                self.restrict_opening(transaction, is_opening_restricted)
+            }
             RotateKey { key } => self.rotate_key(sender, key),
             SetTradeKey { key } => self.set_trade_key(sender, key),
             GrantTradeKey { key } => self.grant_trade_key(sender, key),
@@ -265,9 +315,7 @@ impl Interpreter<'_> {
             ReduceOrder { market, client_order_id, quantity } => {
                 self.reduce_order(sender, market, client_order_id, quantity)
             }
-            PlaceExpiringOrder { ref order, expiry_slot } => {
-                self.place_expiring_order(sender, order, expiry_slot)
-            }
+            PlaceExpiringOrder { ref order, expiry } => self.place_expiring_order(sender, order, expiry),
         }
     }
 

@@ -9,8 +9,14 @@ use crate::table::{Revertible, Storage};
 use crate::transaction::{Leg, Transaction};
 
 impl Interpreter<'_> {
-    /// Returns the account `leg.from`.
-    pub(super) fn check_route(&self, transaction: &Transaction, leg: Leg) -> Outcome<Account> {
+    /// Returns the account `leg.from`. `is_credit` is false for a hold, which has no acceptance check.
+    #[inline]
+    pub(super) fn check_route(
+        &self,
+        transaction: &Transaction,
+        leg: Leg,
+        is_credit: bool,
+    ) -> Outcome<Account> {
         require_condition(leg.amount != 0, Code::InvalidAmount)?;
         let (from, to) = (self.get_account(leg.from)?, self.get_account(leg.to)?);
         require_condition(from.asset == to.asset, Code::AssetMismatch)?;
@@ -18,12 +24,15 @@ impl Interpreter<'_> {
             transaction.has_signer(from.wallet) || Fault::SkipOwnerCheck.is_enabled(self.fault);
         require_condition(is_authorized, Code::NotAuthorized)?;
         require_condition(!from.is_frozen() && !to.is_frozen(), Code::Frozen)?;
+        if is_credit {
+            self.check_credit(transaction, Some(from.wallet), to.wallet)?;
+        }
         require_condition(from.get_available() >= leg.amount, Code::InsufficientFunds)?;
         Ok(from)
     }
 
     pub(super) fn run_transfer(&mut self, transaction: &Transaction, leg: Leg) -> Outcome {
-        self.check_route(transaction, leg)?;
+        self.check_route(transaction, leg, true)?;
         self.debit_account(leg.from, leg.amount);
         self.credit_account(
             leg.to,
@@ -43,19 +52,29 @@ impl Interpreter<'_> {
         require_condition(transaction.has_signer(payer.wallet), Code::NotAuthorized)?;
         require_condition(!payer.is_frozen(), Code::Frozen)?;
         for (index, payment) in payments.iter().enumerate() {
-            if index.is_multiple_of(PREFETCH_LENGTH) {
-                for payment in payments[index..].iter().take(PREFETCH_LENGTH) {
-                    self.state.accounts.get_storage().prefetch_record(payment.to as usize);
-                }
-            }
+            self.prefetch_payees(payments, index);
             if let Err(code) = self.run_transfer(transaction, *payment) {
-                self.receipts.emit_payment_failed(index as u8, code);
-                if self.receipt_index == 0 {
-                    self.receipt_index = code as u16;
-                }
+                self.report_failed_payment(index, code);
             }
         }
         Ok(())
+    }
+
+    /// Is called before each of `payments`, with its `index`.
+    #[inline]
+    pub(super) fn prefetch_payees(&self, payments: &[Leg], index: usize) {
+        if index.is_multiple_of(PREFETCH_LENGTH) {
+            for payment in payments.iter().skip(index).take(PREFETCH_LENGTH) {
+                self.state.accounts.get_storage().prefetch_record(payment.to as usize);
+            }
+        }
+    }
+
+    pub(super) fn report_failed_payment(&mut self, index: usize, code: Code) {
+        self.receipts.emit_payment_failed(index as u8, code);
+        if self.receipt_index == 0 {
+            self.receipt_index = code as u16;
+        }
     }
 
     pub(super) fn settle_legs(&mut self, transaction: &Transaction, legs: &[Leg]) -> Outcome {
@@ -63,7 +82,7 @@ impl Interpreter<'_> {
         self.state.accounts.set_savepoint();
         let savepoint = self.receipts.get_savepoint();
         for (index, leg) in (0..).zip(legs) {
-            if let Err(code) = self.check_route(transaction, *leg) {
+            if let Err(code) = self.check_route(transaction, *leg, true) {
                 self.state.accounts.revert_to_savepoint();
                 self.receipts.discard_events(savepoint);
                 self.receipt_index = index;
@@ -98,7 +117,8 @@ impl Interpreter<'_> {
         account_id: u32,
         amount: u64,
     ) -> Outcome {
-        let (asset, _) = self.check_issuance(transaction, asset_id, account_id, amount)?;
+        let (asset, account) = self.check_issuance(transaction, asset_id, account_id, amount)?;
+        self.check_credit(transaction, None, account.wallet)?;
         let supply = asset.supply.checked_add(amount).ok_or(Code::Overflow)?;
         self.state.assets.update_record(asset_id, |asset| asset.supply = supply);
         self.credit_account(account_id, amount);

@@ -5,7 +5,7 @@ use bytemuck::Zeroable;
 use super::book::{MarketContext, crosses_price, get_opposite};
 use super::{EVENT_COST, Interpreter, Outcome, require_condition};
 use crate::receipts::{Code, EventTag};
-use crate::records::{BUY, MAX_MARKET_ORDERS, Order, SELL, Seat};
+use crate::records::{BUY, Deadline, MAX_MARKET_ORDERS, Order, SELL, Seat};
 use crate::transaction::Quote;
 
 /// The stale orders that one instruction cancels, for all of its quotes together.
@@ -29,7 +29,7 @@ impl Interpreter<'_> {
             Err((position, code)) => {
                 self.receipt_index = position as u16;
                 if code == Code::WouldCross {
-                    self.block_cost += EVENT_COST * u64::from(seat.order_count);
+                    self.block_cost += EVENT_COST * u64::from(seat.get_order_count());
                 }
                 return Err(code);
             }
@@ -59,24 +59,21 @@ fn replace_individually(
         check_listed_quote(context, quotes, position).map_err(|code| (position, code))?;
     }
     let seat = &context.book.seats[seat_index as usize];
-    if context.exceeds_event_limit(usize::from(seat.order_count).saturating_sub(quotes.len())) {
+    if context.exceeds_event_limit(usize::from(seat.get_order_count()).saturating_sub(quotes.len())) {
         return Err((0, Code::LimitExceeded));
     }
     let (is_suspended, is_cancel_only) = (context.is_suspended(seat), context.market.is_cancel_only != 0);
     // Bit `i` is set if quote `i` is kept. There are at most 32.
     let mut kept_mask = 0u32;
-    context.cancel_seat_orders(
-        seat_index,
-        |order @ &Order { client_order_id, side, price, quantity, .. }| {
-            let resting = Quote { client_order_id, side, price, quantity };
-            let position = quotes
-                .iter()
-                .position(|quote| *quote == resting)
-                .filter(|_| !is_suspended && order.get_expiry_slot() == 0);
-            kept_mask |= position.map_or(0, |position| 1 << position);
-            position.is_none()
-        },
-    );
+    context.cancel_seat_orders(seat_index, |order @ &Order { client_order_id, price, quantity, .. }| {
+        let resting = Quote { client_order_id, side: order.get_side(), price, quantity };
+        let position = quotes
+            .iter()
+            .position(|quote| *quote == resting)
+            .filter(|_| !is_suspended && order.get_expiry().value == 0);
+        kept_mask |= position.map_or(0, |position| 1 << position);
+        position.is_none()
+    });
     let (mut first_skip_code, mut stale_count) = (None, 0);
     for (_, &quote) in quotes.iter().enumerate().filter(|(position, _)| kept_mask >> position & 1 == 0) {
         while !is_suspended
@@ -102,11 +99,12 @@ fn replace_individually(
         } else if seat.get_funds_mut(side).free < context.compute_payment(side, price, quantity) {
             Code::InsufficientFunds
         } else {
-            context.rest_quote(seat_index, quote, 0);
+            context.rest_quote(seat_index, quote, Deadline::NONE);
             continue;
         };
         first_skip_code.get_or_insert(skip_code);
-        let order = Order { client_order_id, side, price, wallet: seat.wallet, ..Order::zeroed() };
+        let side_and_expiry = Order::pack_fields(side, Deadline::NONE);
+        let order = Order { client_order_id, side_and_expiry, price, wallet: seat.wallet, ..Order::zeroed() };
         context.receipts.emit_order(EventTag::OrderCancelled, context.market_id, &order, &[0]);
     }
     Ok(first_skip_code.unwrap_or(Code::Applied))
@@ -120,7 +118,7 @@ fn replace_atomically(
 ) -> Result<(), QuoteFailure> {
     check_replacement(context, context.book.seats[seat_index as usize], quotes)?;
     context.cancel_seat_orders(seat_index, |_| true);
-    quotes.iter().for_each(|quote| context.rest_quote(seat_index, *quote, 0));
+    quotes.iter().for_each(|quote| context.rest_quote(seat_index, *quote, Deadline::NONE));
     Ok(())
 }
 
@@ -128,7 +126,7 @@ fn replace_atomically(
 fn check_replacement(context: &MarketContext, mut seat: Seat, quotes: &[Quote]) -> Result<(), QuoteFailure> {
     seat.base.free += seat.base.locked;
     seat.quote.free += seat.quote.locked;
-    let other_order_count = context.book.orders.get_lookup().count_orders() - seat.order_count as usize;
+    let other_order_count = context.book.orders.get_lookup().count_orders() - seat.get_order_count() as usize;
     let mut reserve_funds = |position: usize| {
         let requirement = check_listed_quote(context, quotes, position)?;
         require_condition(other_order_count + position < MAX_MARKET_ORDERS, Code::LimitExceeded)?;

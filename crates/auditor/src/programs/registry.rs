@@ -34,8 +34,11 @@ fn is_valid_symbol(symbol: &[u8; 16]) -> bool {
 }
 
 impl Interpreter<'_> {
-    pub(super) fn open_wallet(&mut self, key: [u8; 32]) -> Outcome {
+    pub(super) fn open_wallet(&mut self, transaction: &Transaction, key: [u8; 32]) -> Outcome {
         require_condition(!is_weak_key(key), Code::InvalidKey)?;
+        require_condition(self.may_open_records(transaction), Code::NotAuthorized)?;
+        self.check_capacity(self.state.wallets.get_length(), |capacity| capacity.max_wallets)?;
+        self.check_capacity(self.state.accounts.get_length(), |capacity| capacity.max_accounts)?;
         require_condition(
             self.state.wallets.get_length().max(self.state.accounts.get_length()) < MAX_TABLE_LENGTH,
             Code::LimitExceeded,
@@ -47,7 +50,7 @@ impl Interpreter<'_> {
         Ok(())
     }
 
-    pub(super) fn open_account(&mut self, wallet: u32, asset: u32) -> Outcome {
+    pub(super) fn open_account(&mut self, transaction: &Transaction, wallet: u32, asset: u32) -> Outcome {
         let mut account_id = self.state.wallets.copy_record(wallet).ok_or(Code::UnknownWallet)?.last_account;
         self.state.assets.find_record(asset).ok_or(Code::UnknownAsset)?;
         while account_id != NONE {
@@ -55,6 +58,11 @@ impl Interpreter<'_> {
             require_condition(account.asset != asset, Code::AccountExists)?;
             account_id = account.previous_account;
         }
+        require_condition(
+            transaction.has_signer(wallet) || self.may_open_records(transaction),
+            Code::NotAuthorized,
+        )?;
+        self.check_capacity(self.state.accounts.get_length(), |capacity| capacity.max_accounts)?;
         require_condition(self.state.accounts.get_length() < MAX_TABLE_LENGTH, Code::LimitExceeded)?;
         self.append_account(wallet, asset);
         Ok(())

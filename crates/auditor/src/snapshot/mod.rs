@@ -10,6 +10,7 @@ macro_rules! ensure_format {
 }
 
 mod account_lists;
+mod log_scan;
 mod piecewise_scan;
 mod scan;
 mod wallet_set;
@@ -19,15 +20,19 @@ use std::sync::Arc;
 
 use bytemuck::Pod;
 
+use crate::acceptance_filter::AcceptanceFilter;
 use crate::auditor::Head;
 use crate::column::{Column, map_address_space};
-use crate::commitment::{Commit, Commitment, encode_commit, hash_market, hash_state, is_leaf};
+use crate::commitment::{Commit, Commitment, EMPTY_COMMIT, encode_commit, hash_market, hash_state, is_leaf};
 use crate::compact::{CompactColumn, Compactable};
+use crate::extensions::{EXTENSION_TABLES, Extensions, TableSource};
 use crate::indexes::{Counts, iter_payer_wallets};
 use crate::invariants::Violation;
 use crate::merkle::{DEPTH, compute_root, hash_records};
+use crate::payment_index::PaymentIndex;
 use crate::records::{
-    Account, Global, MAX_ASSETS, MAX_MARKETS, MAX_TABLE_LENGTH, Policy, Record, TradeSequence, Wallet,
+    Account, Global, HoldTerms, Limits, MAX_ASSETS, MAX_MARKETS, MAX_TABLE_LENGTH, PaymentLog, PaymentPage,
+    PaymentRecord, Policy, Record, TemporarySequence, TradeSequence, Wallet,
 };
 use crate::state::{Book, Settings, State, Table};
 use crate::table::LoggedTable;
@@ -40,8 +45,10 @@ const MAGIC: [u8; 8] = *b"MESASNAP";
 /// Above the size of a record with 65,535 members.
 const MAX_GOVERNANCE_BYTES: usize = 32 << 20;
 const LOAD_STEP_LENGTH: usize = 512 * CHUNK_LENGTH;
-/// The address space of full tables of wallets and accounts: the whole records, their compact forms and their trees.
-const PROBED_ADDRESS_BYTES: usize = (size_of::<Wallet>() + size_of::<Account>() + 58 + 14) * MAX_TABLE_LENGTH;
+/// The address space of full tables of wallets, accounts and payment records: the whole records, their compact forms and
+/// their trees.
+const PROBED_ADDRESS_BYTES: usize =
+    (size_of::<Wallet>() + size_of::<Account>() + size_of::<PaymentRecord>() + 58 + 57) * MAX_TABLE_LENGTH;
 /// The streaming scan hashes one subtree of this height at a time.
 const CHUNK_HEIGHT: usize = 6;
 const CHUNK_LENGTH: usize = 1 << (2 * CHUNK_HEIGHT);
@@ -96,7 +103,7 @@ impl<R: Read> Source<R> {
         let magic: [u8; 8] = self.read_value()?;
         ensure_format!(magic == MAGIC, "it starts with \"{}\", expected \"MESASNAP\"", magic.escape_ascii());
         let version: u32 = self.read_value()?;
-        ensure_format!(matches!(version, 1..=3), "version is {version}, expected 1 to 3");
+        ensure_format!(matches!(version, 1..=4), "version is {version}, expected 1 to 4");
         let head = Head {
             chain_id: self.read_value()?,
             slot: self.read_value()?,
@@ -152,7 +159,7 @@ impl<R: Read> Source<R> {
     }
 
     /// Reads what follows the last book.
-    fn read_extension(
+    fn read_policies_and_governance(
         &mut self,
         version: u32,
     ) -> Result<(Column<Policy>, Option<Arc<Governance>>), SnapshotError> {
@@ -176,8 +183,46 @@ impl<R: Read> Source<R> {
             return Ok(Column::new(TradeSequence::MAX_COUNT));
         }
         let sequences = self.read_table(MAX_TABLE_LENGTH)?;
-        ensure_format!(!sequences.is_empty(), "version is 3 without a trade sequence");
+        ensure_format!(version > 3 || !sequences.is_empty(), "version is 3 without a trade sequence");
         Ok(sequences)
+    }
+
+    /// Passes the extension tables to `visit` in chunks and returns their commits.
+    fn stream_extensions(
+        &mut self,
+        version: u32,
+        mut visit: impl FnMut(Table, &[u8]),
+    ) -> Result<[Commit; 6], SnapshotError> {
+        if version < 4 {
+            return Ok([EMPTY_COMMIT; 6]);
+        }
+        let commits = [
+            self.stream_table::<Limits>(|records| visit(Table::Limits, bytemuck::cast_slice(records)))?,
+            self.stream_table::<HoldTerms>(|records| visit(Table::HoldTerms, bytemuck::cast_slice(records)))?,
+            self.stream_table::<TemporarySequence>(|records| {
+                visit(Table::TemporarySequences, bytemuck::cast_slice(records))
+            })?,
+            self.stream_table::<PaymentLog>(|records| {
+                visit(Table::PaymentLogs, bytemuck::cast_slice(records))
+            })?,
+            self.stream_table::<PaymentPage>(|records| {
+                visit(Table::PaymentPages, bytemuck::cast_slice(records))
+            })?,
+            self.stream_table::<PaymentRecord>(|records| {
+                visit(Table::PaymentRecords, bytemuck::cast_slice(records))
+            })?,
+        ];
+        ensure_format!(commits != [EMPTY_COMMIT; 6], "version is 4 without a record in an extension table");
+        Ok(commits)
+    }
+
+    fn read_extensions(&mut self, version: u32) -> Result<Extensions, SnapshotError> {
+        if version < 4 {
+            return Ok(Extensions::create_empty());
+        }
+        let tables = Extensions::read_tables(self)?;
+        ensure_format!(!tables.is_empty(), "version is 4 without a record in an extension table");
+        Ok(tables)
     }
 
     fn check_end(&mut self) -> Result<(), SnapshotError> {
@@ -185,6 +230,23 @@ impl<R: Read> Source<R> {
         ensure_format!(extra_length == 0, "data follows the last table");
         Ok(())
     }
+}
+
+impl<R: Read> TableSource for Source<R> {
+    type Error = SnapshotError;
+
+    fn read_column<T: Record>(&mut self, _: Table) -> Result<Column<T>, SnapshotError> {
+        self.read_table(MAX_TABLE_LENGTH)
+    }
+}
+
+fn decode_records<T: Pod>(bytes: &[u8]) -> Result<impl ExactSizeIterator<Item = T>, SnapshotError> {
+    let (length, record_size) = (bytes.len(), size_of::<T>());
+    ensure_format!(
+        length.is_multiple_of(record_size),
+        "a piece has {length} bytes, expected a multiple of {record_size}"
+    );
+    Ok(bytes.chunks_exact(record_size).map(bytemuck::pod_read_unaligned))
 }
 
 fn compute_records_root<T: Pod>(records: &[T], level_count: usize) -> Hash {
@@ -208,7 +270,7 @@ fn check_state_hash(head: &Head, actual: Hash) -> Result<(), SnapshotError> {
     }
 }
 
-/// Checks a snapshot's state hash and invariants 1 to 4, and returns its header. A wrong hash is reported first.
+/// Checks a snapshot's state hash and invariants 1 to 4 and 13, and returns its header. A wrong hash is reported first.
 ///
 /// It runs on the calling thread and keeps one market's book and a bit per wallet and common asset in memory. The caller decides
 /// whether the header is to be trusted, by comparing [`Head::compute_result_hash`] with a confirmation.
@@ -235,8 +297,11 @@ pub fn verify_snapshot(reader: impl Read) -> Result<Head, SnapshotError> {
         continue_scan(&mut || scan.visit_market(id, market, &seats, &orders));
         market_leaves.push(hash_market(market, compute_commit(&seats), compute_commit(&orders)));
     }
-    let (policies, governance) = source.read_extension(version)?;
+    let (policies, governance) = source.read_policies_and_governance(version)?;
     let trade_sequences = source.read_trade_sequences(version)?;
+    let extensions = source.stream_extensions(version, |table, bytes| {
+        continue_scan(&mut || scan.visit_extension(table, bytes))
+    })?;
     source.check_end()?;
     let commits = [
         wallets,
@@ -249,7 +314,7 @@ pub fn verify_snapshot(reader: impl Read) -> Result<Head, SnapshotError> {
     ];
     check_state_hash(
         &head,
-        hash_state(&global, commits, governance.as_deref().map(Governance::compute_hashes)),
+        hash_state(&global, commits, extensions, governance.as_deref().map(Governance::compute_hashes)),
     )?;
     scan_result?;
     scan.visit_policies(policies.iter().copied())?;
@@ -279,12 +344,13 @@ pub(crate) fn load_state(reader: impl Read) -> Result<(Head, State, Commitment),
         scan.visit_market(id, market, &seats, &orders).map_err(to_malformed)?;
         books.push(Book::new(seats, orders));
     }
-    let (policies, governance) = source.read_extension(version)?;
+    let (policies, governance) = source.read_policies_and_governance(version)?;
     let trade_sequences = source.read_trade_sequences(version)?;
+    let extensions = source.read_extensions(version)?;
     source.check_end()?;
     let mut wallet_hold_counts = Counts::default();
     iter_payer_wallets(&holds, &accounts).for_each(|wallet| wallet_hold_counts.increment_count(wallet));
-    let state = State {
+    let mut state = State {
         chain_id: head.chain_id,
         genesis: None,
         old_settings: Settings { min_fee: global.min_fee, governance: governance.clone() },
@@ -299,6 +365,9 @@ pub(crate) fn load_state(reader: impl Read) -> Result<(Head, State, Commitment),
         wallet_hold_counts,
         markets,
         books,
+        extensions,
+        payment_index: PaymentIndex::create_empty(),
+        acceptance_filter: AcceptanceFilter::default(),
     };
     let (scan_result, commitment) = rayon::join(
         || {
@@ -311,12 +380,20 @@ pub(crate) fn load_state(reader: impl Read) -> Result<(Head, State, Commitment),
     scan_result?;
     scan.visit_policies(state.policies.iter().copied())?;
     scan.visit_trade_sequences(state.trade_sequences.iter().copied())?;
+    for table in EXTENSION_TABLES {
+        let view = state.view_table(table);
+        scan.visit_extension(table, &view.encode_records(0..view.get_length()))?;
+    }
     scan.check_totals(&state.assets)?;
+    (state.payment_index, state.acceptance_filter) =
+        (PaymentIndex::from_tables(&state.extensions), AcceptanceFilter::from_state(&state));
     Ok((head, state, commitment))
 }
 
 pub(crate) fn write_state(mut writer: impl Write, head: &Head, state: &State) -> io::Result<()> {
-    let version: u32 = if !state.trade_sequences.is_empty() {
+    let version: u32 = if !state.extensions.is_empty() {
+        4
+    } else if !state.trade_sequences.is_empty() {
         3
     } else if state.policies.is_empty() && state.governance.is_none() {
         1
@@ -350,6 +427,9 @@ pub(crate) fn write_state(mut writer: impl Write, head: &Head, state: &State) ->
     }
     if version > 2 {
         write_table(&mut writer, state, Table::TradeSequences)?;
+    }
+    if version > 3 {
+        EXTENSION_TABLES.into_iter().try_for_each(|table| write_table(&mut writer, state, table))?;
     }
     writer.flush()
 }

@@ -1,9 +1,7 @@
 //! The invariant scan over encoded records that arrive in pieces.
 
-use bytemuck::Pod;
-
-use super::SnapshotError;
 use super::scan::Scan;
+use super::{SnapshotError, decode_records};
 use crate::records::{Asset, Global, MAX_ASSETS, MAX_MARKETS, Market, Order, Seat};
 use crate::state::Table;
 
@@ -33,16 +31,13 @@ fn get_position(table: Table) -> (u8, u32, u8) {
         Table::Orders(market) => (5, market, 1),
         Table::Policies => (6, 0, 0),
         Table::TradeSequences => (7, 0, 0),
+        Table::Limits => (8, 0, 0),
+        Table::HoldTerms => (9, 0, 0),
+        Table::TemporarySequences => (10, 0, 0),
+        Table::PaymentLogs => (11, 0, 0),
+        Table::PaymentPages => (12, 0, 0),
+        Table::PaymentRecords => (13, 0, 0),
     }
-}
-
-fn decode_records<T: Pod>(bytes: &[u8]) -> Result<impl ExactSizeIterator<Item = T>, SnapshotError> {
-    let (length, record_size) = (bytes.len(), size_of::<T>());
-    ensure_format!(
-        length.is_multiple_of(record_size),
-        "a piece has {length} bytes, expected a multiple of {record_size}"
-    );
-    Ok(bytes.chunks_exact(record_size).map(bytemuck::pod_read_unaligned))
 }
 
 impl InvariantScan {
@@ -78,6 +73,7 @@ impl InvariantScan {
             Table::Orders(_) => self.orders.extend(decode_records::<Order>(bytes)?),
             Table::Policies => self.scan.visit_policies(decode_records(bytes)?)?,
             Table::TradeSequences => self.scan.visit_trade_sequences(decode_records(bytes)?)?,
+            _ => self.scan.visit_extension(table, bytes)?,
         }
         ensure_format!(
             self.assets.len() <= MAX_ASSETS && self.markets.len() <= MAX_MARKETS,

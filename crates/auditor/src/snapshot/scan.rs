@@ -1,14 +1,17 @@
-//! The full-state check of invariants 1 to 4, and of the references between records that execution relies on.
+//! The full-state check of invariants 1 to 4 and 13, and of the references between records that execution relies on.
 
-use super::SnapshotError;
 use super::account_lists::AccountLists;
+use super::log_scan::LogScan;
 use super::wallet_set::{WalletSet, find_duplicate};
+use super::{SnapshotError, decode_records};
 use crate::ZERO;
 use crate::invariants::{ensure_invariant, violate_invariant};
 use crate::records::{
-    ACTIVE, Account, Asset, BUY, FROZEN, Global, Hold, MAX_ASSETS, MAX_TABLE_LENGTH, Market, NONE, Order,
-    Policy, SELL, Seat, TRADE_NONCES, TradeSequence, Wallet, is_vacant,
+    ACTIVE, Account, Asset, BUY, FROZEN, Global, Hold, HoldTerms, Limits, MAX_ASSETS, MAX_TABLE_LENGTH,
+    Market, NONE, Order, PaymentLog, Policy, SELL, Seat, TRADE_NONCES, TemporarySequence, TradeSequence,
+    Wallet, is_vacant,
 };
+use crate::state::Table;
 
 /// Returns [`SnapshotError::Inconsistent`] unless the condition holds.
 macro_rules! ensure_consistent {
@@ -45,6 +48,15 @@ pub struct Scan {
     /// One bit per wallet, which is set if it has a trade key. Trailing zeros are omitted.
     trade_key_bitmap: Vec<u64>,
     trade_sequence_owners: WalletSet,
+    hold_count: u32,
+    /// The ascending table indexes, plus 1, of the holds with `has_terms`.
+    holds_with_terms: Vec<u32>,
+    /// The `hold` of each terms record.
+    terms_owners: Vec<u32>,
+    limits_count: u32,
+    sequence_keys: Vec<(u32, [u8; 16])>,
+    log_owners: WalletSet,
+    logs: LogScan,
 }
 
 impl Scan {
@@ -63,6 +75,13 @@ impl Scan {
             policy_owners: Vec::new(),
             trade_key_bitmap: Vec::new(),
             trade_sequence_owners: WalletSet::default(),
+            hold_count: 0,
+            holds_with_terms: Vec::new(),
+            terms_owners: Vec::new(),
+            limits_count: 0,
+            sequence_keys: Vec::new(),
+            log_owners: WalletSet::default(),
+            logs: LogScan::default(),
         }
     }
 
@@ -128,18 +147,25 @@ impl Scan {
     }
 
     pub fn visit_holds(&mut self, holds: impl Iterator<Item = Hold>) -> Result<(), SnapshotError> {
-        for hold in holds.filter(|hold| !is_vacant(hold)) {
+        for hold in holds {
+            self.hold_count += 1;
+            if is_vacant(&hold) {
+                continue;
+            }
+            self.holds_with_terms.extend(hold.has_terms().then_some(self.hold_count));
             ensure_consistent!(
-                hold.amount > 0 && hold.from.max(hold.to) < self.account_count,
+                hold.amount > 0
+                    && (hold.get_expiry().is_timed || !hold.has_terms())
+                    && hold.get_from().max(hold.get_to()) < self.account_count,
                 "{hold:?} is invalid"
             );
-            let position = self.holding_accounts.binary_search(&hold.from).ok();
+            let position = self.holding_accounts.binary_search(&hold.get_from()).ok();
             let Some(position) = position.filter(|position| self.unexplained_held[*position] >= hold.amount)
             else {
-                violate_invariant!(2, "held of account {} is below the sum of its holds", hold.from);
+                violate_invariant!(2, "held of account {} is below the sum of its holds", hold.get_from());
             };
             self.unexplained_held[position] -= hold.amount;
-            self.hold_keys.push((hold.from, hold.to, hold.hold_id));
+            self.hold_keys.push(hold.get_key());
         }
         Ok(())
     }
@@ -160,14 +186,15 @@ impl Scan {
         let mut order_totals = vec![[0u128; 3]; seats.len()];
         let iter_live_orders = || orders.iter().filter(|order| !is_vacant(*order));
         for order in iter_live_orders() {
-            let is_valid = order.side <= SELL
+            let is_valid = order.get_side() <= SELL
+                && (order.get_expiry().value != 0 || !order.get_expiry().is_timed)
                 && order.sequence < market.get_next_sequence()
                 && order.price.min(order.quantity) > 0
                 && order.quantity.checked_mul(order.price.max(market.lot_size)).is_some()
                 && seats.get(order.seat as usize).is_some_and(|seat| seat.wallet == order.wallet);
             ensure_consistent!(is_valid, "an order of market {id} is invalid: {order:?}");
             let (column, unit_amount) =
-                if order.side == BUY { (2, order.price) } else { (1, market.lot_size) };
+                if order.get_side() == BUY { (2, order.price) } else { (1, market.lot_size) };
             order_totals[order.seat as usize][0] += 1;
             order_totals[order.seat as usize][column] += u128::from(order.quantity * unit_amount);
         }
@@ -178,17 +205,21 @@ impl Scan {
                 "seat {index} of market {id} has unknown wallet {}",
                 seat.wallet
             );
+            let deadline = seat.get_cancel_deadline();
             ensure_consistent!(
-                seat.is_base_frozen | seat.is_quote_frozen <= 1,
+                seat.is_base_frozen | seat.is_quote_frozen <= 1
+                    && (deadline.value != 0 || !deadline.is_timed),
                 "seat {index} of market {id} is invalid: {seat:?}"
             );
+            // A snapshot does not have the time of its block.
+            let may_be_suspended = deadline.is_timed || (1..=self.slot).contains(&deadline.value);
             ensure_invariant!(
                 5,
-                !seat.is_frozen() || seat.order_count == 0 || seat.is_cancel_due(self.slot),
+                !seat.is_frozen() || seat.get_order_count() == 0 || may_be_suspended,
                 "frozen seat {index} of market {id} has orders, and is not suspended"
             );
             let actual: [u128; 3] =
-                [seat.order_count.into(), seat.base.locked.into(), seat.quote.locked.into()];
+                [seat.get_order_count().into(), seat.base.locked.into(), seat.quote.locked.into()];
             ensure_invariant!(
                 3,
                 actual == expected,
@@ -212,7 +243,7 @@ impl Scan {
         );
 
         let iter_prices =
-            |side| iter_live_orders().filter(move |order| order.side == side).map(|order| order.price);
+            |side| iter_live_orders().filter(move |order| order.get_side() == side).map(|order| order.price);
         if let (Some(buy_price), Some(sell_price)) = (iter_prices(BUY).max(), iter_prices(SELL).min()) {
             ensure_invariant!(
                 4,
@@ -234,7 +265,7 @@ impl Scan {
             ensure_consistent!(wallet != NONE, "the wallets do not refer to each policy up to {index} once");
             let unused_guardians = policy.guardians.get(policy.guardian_count.into()..);
             let is_valid = unused_guardians.is_some_and(|ids| ids.iter().all(|id| *id == 0))
-                && policy.pad == 0
+                && policy.flags <= Policy::REQUIRES_ACCEPTANCE | Policy::IS_REGISTRAR
                 && (policy.guardian_count.min(1)..=policy.guardian_count).contains(&policy.threshold)
                 && policy.requires_approval <= policy.guardian_count.min(1)
                 && policy.iter_guardians().all(|id| id < self.wallet_count)
@@ -265,6 +296,65 @@ impl Scan {
         Ok(())
     }
 
+    fn visit_limits(&mut self, records: impl Iterator<Item = Limits>) -> Result<(), SnapshotError> {
+        for limits in records {
+            self.limits_count += 1;
+            let is_valid =
+                limits.capacity.is_in_range() && limits.is_opening_restricted <= 1 && limits.pad == [0; 3];
+            ensure_consistent!(
+                is_valid && self.limits_count == 1,
+                "{limits:?} is invalid, or not the only limits record"
+            );
+        }
+        Ok(())
+    }
+
+    fn visit_hold_terms(&mut self, records: impl Iterator<Item = HoldTerms>) -> Result<(), SnapshotError> {
+        for terms in records.filter(|terms| !is_vacant(terms)) {
+            ensure_consistent!(terms.pad == [0; 8], "{terms:?} is invalid");
+            self.terms_owners.push(terms.hold);
+        }
+        Ok(())
+    }
+
+    fn visit_temporary_sequences(
+        &mut self,
+        sequences: impl Iterator<Item = TemporarySequence>,
+    ) -> Result<(), SnapshotError> {
+        for sequence in sequences.filter(|sequence| !is_vacant(sequence)) {
+            ensure_consistent!(
+                sequence.wallet < self.wallet_count && sequence.get_nonce() > 0,
+                "{sequence:?} is invalid"
+            );
+            self.sequence_keys.push((sequence.wallet, sequence.name));
+        }
+        Ok(())
+    }
+
+    fn visit_payment_logs(&mut self, logs: impl Iterator<Item = PaymentLog>) -> Result<(), SnapshotError> {
+        for log in logs {
+            ensure_consistent!(log.wallet < self.wallet_count, "{log:?} has an unknown wallet");
+            self.log_owners.insert(log.wallet, self.wallet_count);
+            self.add_funds(0, log.deposit.into())?;
+            self.logs.visit_log(log)?;
+        }
+        Ok(())
+    }
+
+    /// `table` is one of the extension tables.
+    pub fn visit_extension(&mut self, table: Table, bytes: &[u8]) -> Result<(), SnapshotError> {
+        match table {
+            Table::Limits => self.visit_limits(decode_records(bytes)?),
+            Table::HoldTerms => self.visit_hold_terms(decode_records(bytes)?),
+            Table::TemporarySequences => self.visit_temporary_sequences(decode_records(bytes)?),
+            Table::PaymentLogs => self.visit_payment_logs(decode_records(bytes)?),
+            Table::PaymentPages => decode_records(bytes)?.try_for_each(|page| self.logs.visit_page(page)),
+            Table::PaymentRecords => decode_records(bytes)
+                .map(|records| records.for_each(|record| self.logs.visit_record(&record))),
+            _ => panic!("{table:?} is no extension table"),
+        }
+    }
+
     /// Completes the scan.
     pub fn check_totals(mut self, assets: &[Asset]) -> Result<(), SnapshotError> {
         let Global { operator, treasury, .. } = self.global;
@@ -291,6 +381,17 @@ impl Scan {
         );
         let duplicate = self.trade_sequence_owners.find_duplicate();
         ensure_consistent!(duplicate.is_none(), "two trade sequences have wallet {duplicate:?}");
+        let duplicate = find_duplicate(self.sequence_keys);
+        ensure_consistent!(duplicate.is_none(), "two temporary sequences have wallet and name {duplicate:?}");
+        let duplicate = self.log_owners.find_duplicate();
+        ensure_consistent!(duplicate.is_none(), "two payment logs have wallet {duplicate:?}");
+        self.logs.check_chains()?;
+        self.terms_owners.sort_unstable();
+        ensure_invariant!(
+            14,
+            self.terms_owners == self.holds_with_terms,
+            "the terms records do not name each hold with has_terms once"
+        );
         let duplicate = find_duplicate(self.hold_keys);
         ensure_consistent!(duplicate.is_none(), "two holds have from, to and hold_id {duplicate:?}");
         for (id, asset) in assets.iter().enumerate() {

@@ -19,7 +19,7 @@ fn invalid_blocks_are_refused() {
     let (header, _) = build_block(&auditor.get_head(), 4, &[]);
     assert_eq!(find_error(&header[..120], &[]), Some(BlockError::HeaderLength(120)));
     assert_eq!(find_error(&[&header[..], &[0]].concat(), &[]), Some(BlockError::HeaderLength(122)));
-    assert_eq!(find_error(&[&[7], &header[1..]].concat(), &[]), Some(BlockError::Version(7)));
+    assert_eq!(find_error(&[&[8], &header[1..]].concat(), &[]), Some(BlockError::Version(8)));
     assert!(matches!(find_error(&header, &[0, 0]), Some(BlockError::PayloadHash { .. })));
     assert_eq!(find_payload_error(&[0, 0, 2, 0, 9]), Some(BlockError::TruncatedEntry(1)));
     assert_eq!(find_payload_error(&vec![0; 2 * 32_768]), None);

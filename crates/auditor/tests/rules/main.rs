@@ -3,14 +3,19 @@
 #[path = "../support/mod.rs"]
 mod support;
 
+mod acceptance;
 mod admission;
 mod authority;
 mod batches;
+mod capacity;
 mod confirmations;
+mod deadlines;
 mod history;
 mod markets;
+mod payment_ids;
 mod payments;
 mod queries;
+mod sequences;
 mod signatures;
 mod snapshots;
 mod validator_changes;
@@ -19,3 +24,4 @@ mod version_3;
 mod version_4;
 mod version_5;
 mod version_6;
+mod version_7_encoding;

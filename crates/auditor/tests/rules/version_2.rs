@@ -101,7 +101,7 @@ fn replacement_keeps_and_skips_single_quotes() {
     assert_eq!(receipt.events[21..], expected.map(|(tag, quote)| encode_order_event(tag, 1, quote)).concat());
     assert_eq!(chain.apply_instruction(1, encode_replace_quotes(&[quotes[2], kept])), [0u8; 0]);
     let receipt = chain.run_instruction(1, encode_replace_quotes(&[kept, stale, kept]));
-    assert_eq!((receipt.code, receipt.index, get_seat(&chain, 1).order_count), (117, 2, 2));
+    assert_eq!((receipt.code, receipt.index, get_seat(&chain, 1).get_order_count()), (117, 2, 2));
 }
 
 #[test]
@@ -111,11 +111,11 @@ fn seat_stays_suspended_until_it_is_rescheduled() {
     chain.apply_instruction(1, encode_order(quote, GTC));
     chain.apply_instruction(1, encode_schedule_cancel(chain.slot));
     assert_eq!(chain.block_receipt.take().unwrap().events[21..], encode_order_event(8, 1, quote));
-    assert_eq!(get_seat(&chain, 1).cancel_at_slot, chain.slot - 1);
+    assert_eq!(get_seat(&chain, 1).get_cancel_deadline().value, chain.slot - 1);
     chain.assert_failures(1, [GTC, POST_ONLY].map(|time_in_force| (encode_order(quote, time_in_force), 123)));
     chain.apply_instruction(1, encode_order(quote, IOC));
     let receipt = chain.run_instruction(1, encode_replace_quotes(&[quote]));
-    assert_eq!((receipt.code, receipt.index, get_seat(&chain, 1).order_count), (0, 123, 0));
+    assert_eq!((receipt.code, receipt.index, get_seat(&chain, 1).get_order_count()), (0, 123, 0));
     chain.apply_instruction(1, encode_schedule_cancel(0));
     assert_eq!(chain.apply_instruction(1, encode_order(quote, GTC)), encode_order_event(7, 1, quote));
 }
@@ -153,5 +153,5 @@ fn full_market_evicts_the_last_order_of_its_longer_side() {
         assert_eq!(chain.apply_instruction(14, encode_order(quote, GTC)), expected);
     }
     let receipt = chain.run_instruction(13, encode_replace_quotes(&[(1, BUY, 5, 1)]));
-    assert_eq!((receipt.code, receipt.index, get_seat(&chain, 13).order_count), (0, 0, 1));
+    assert_eq!((receipt.code, receipt.index, get_seat(&chain, 13).get_order_count()), (0, 0, 1));
 }

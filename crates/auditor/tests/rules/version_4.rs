@@ -156,7 +156,7 @@ fn suspension_ends_only_while_the_seat_has_no_order() {
     {
         let mut chain = Chain { slot, ..create_book(version, Cause::Suspension, 1) };
         assert_eq!(chain.run_instruction(1, encode_schedule_cancel(5000)).code, code);
-        assert_eq!(get_seat(&chain, 1).order_count, order_count);
+        assert_eq!(get_seat(&chain, 1).get_order_count(), order_count);
         chain.apply_instruction(1, encode_schedule_cancel(0));
     }
     let instructions = [encode_replace_quotes(&[]), encode_schedule_cancel(0), encode_order(STALE_SELL, GTC)];

@@ -102,7 +102,7 @@ fn freeze_cancels_orders_up_to_its_quota_and_suspends_the_other_seats() {
             for market in 0..2 {
                 let seat: Seat =
                     bytemuck::pod_read_unaligned(&chain.auditor.get_record(Table::Seats(market), 0).unwrap());
-                assert_eq!((seat.is_base_frozen, seat.order_count), (is_frozen.into(), 0));
+                assert_eq!((seat.is_base_frozen, seat.get_order_count()), (is_frozen.into(), 0));
             }
         }
     }

@@ -2,6 +2,7 @@
 #![allow(dead_code, reason = "each test binary uses a subset")]
 
 pub mod instructions;
+pub mod version_7;
 
 use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography_curve25519::signing::SigningKey;
@@ -33,36 +34,40 @@ pub fn compute_root(mut nodes: Vec<Hash>) -> Hash {
     nodes[0]
 }
 
+/// Consumes a table of a snapshot.
+fn read_leaves(remaining: &mut &[u8], record_size: usize) -> Vec<Hash> {
+    let length = u32::from_le_bytes(remaining.split_off(..4).unwrap().try_into().unwrap());
+    let compute_leaf = |record: &[u8]| {
+        let mut padded = [0; 128];
+        padded[..record_size].copy_from_slice(record);
+        let hash_record = |_| {
+            if padded == [0; 128] { ZERO } else { hash_bytes(&padded[..record_size.next_multiple_of(64)]) }
+        };
+        record.try_into().unwrap_or_else(hash_record)
+    };
+    remaining
+        .split_off(..length as usize * record_size)
+        .unwrap()
+        .chunks(record_size)
+        .map(compute_leaf)
+        .collect()
+}
+
 /// Sets the `state_hash` in a snapshot's header to the hash of its records.
 pub fn seal_snapshot(snapshot: &mut [u8]) {
     let mut remaining = &snapshot[212..];
-    let mut read_leaves = |record_size: usize| -> Vec<Hash> {
-        let length = u32::from_le_bytes(remaining.split_off(..4).unwrap().try_into().unwrap());
-        let compute_leaf = |record: &[u8]| {
-            let mut padded = [0; 128];
-            padded[..record_size].copy_from_slice(record);
-            let hash_record = |_| {
-                if padded == [0; 128] {
-                    ZERO
-                } else {
-                    hash_bytes(&padded[..record_size.next_multiple_of(64)])
-                }
-            };
-            record.try_into().unwrap_or_else(hash_record)
-        };
-        remaining
-            .split_off(..length as usize * record_size)
-            .unwrap()
-            .chunks(record_size)
-            .map(compute_leaf)
-            .collect()
-    };
     let commit_leaves = |leaves: Vec<Hash>| encode![leaves.len() as u32, compute_root(leaves)];
-    let mut commits = [80, 32, 32, 32].map(|record_size| commit_leaves(read_leaves(record_size))).concat();
-    let markets = read_leaves(32);
+    let mut commits =
+        [80, 32, 32, 32].map(|record_size| commit_leaves(read_leaves(&mut remaining, record_size))).concat();
+    let markets = read_leaves(&mut remaining, 32);
     let hash_market = |record: Hash| {
         hash_bytes(
-            &[record.to_vec(), commit_leaves(read_leaves(48)), commit_leaves(read_leaves(48))].concat(),
+            &[
+                record.to_vec(),
+                commit_leaves(read_leaves(&mut remaining, 48)),
+                commit_leaves(read_leaves(&mut remaining, 48)),
+            ]
+            .concat(),
         )
     };
     let mut market_commit = commit_leaves(markets.into_iter().map(hash_market).collect());
@@ -70,15 +75,23 @@ pub fn seal_snapshot(snapshot: &mut [u8]) {
         let extend_root = |root: &mut [u8], prefix: &[u8], suffix: &[u8]| {
             root.copy_from_slice(&hash_bytes(&[prefix, root, suffix].concat()))
         };
-        let policies = read_leaves(32);
+        let policies = read_leaves(&mut remaining, 32);
         if !policies.is_empty() {
             extend_root(&mut market_commit[4..], b"mesa-policies", &commit_leaves(policies));
         }
         let (length, remaining) = remaining.split_first_chunk().unwrap();
-        let (governance, trade_sequences) = remaining.split_at(u32::from_le_bytes(*length) as usize);
-        if let Some(records) = trade_sequences.get(4..) {
-            let commit = commit_leaves(records.as_chunks().0.to_vec());
-            extend_root(&mut commits[112..144], b"mesa-trade-sequences", &commit);
+        let (governance, mut remaining) = remaining.split_at(u32::from_le_bytes(*length) as usize);
+        let mut read_commit = |record_size| commit_leaves(read_leaves(&mut remaining, record_size));
+        let trade_sequences = if snapshot[8] >= 3 { read_commit(32) } else { vec![0; 36] };
+        if snapshot[8] >= 4 {
+            extend_root(
+                &mut commits[112..144],
+                b"mesa-extensions",
+                &[32, 32, 32, 64, 32, 64].map(read_commit).concat(),
+            );
+        }
+        if trade_sequences[..4] != [0; 4] {
+            extend_root(&mut commits[112..144], b"mesa-trade-sequences", &trade_sequences);
         }
         if let Some(&member_count) = governance.get(20) {
             let (set, approvals) = governance.split_at(governance.len() - 4 - 40 * usize::from(member_count));
@@ -190,12 +203,14 @@ pub struct Draft {
     pub writes: Vec<(u8, u32)>,
     pub reads: Vec<(u8, u32)>,
     pub instruction: Vec<u8>,
+    /// If there is one, the transaction has version 5 or 6, and `expiry_slot` is its `deadline_ms`.
+    pub envelope: Option<version_7::Envelope>,
 }
 
 impl Draft {
     pub fn encode_body(&self) -> Vec<u8> {
         let mut body = encode![
-            1 + u8::from(self.is_sponsored),
+            1 + u8::from(self.is_sponsored) + 4 * u8::from(self.envelope.is_some()),
             self.signers[0].0,
             self.nonce,
             self.expiry_slot,
@@ -209,6 +224,7 @@ impl Draft {
             body.extend(resources.iter().flat_map(|(kind, id)| encode![*kind, *id]));
         }
         body.extend(&self.instruction);
+        body.extend(self.envelope.iter().flat_map(version_7::Envelope::encode));
         body
     }
 
@@ -248,6 +264,8 @@ pub struct Chain {
     pub version: u8,
     /// The slot of the next block.
     pub slot: u64,
+    /// The time of the next block.
+    pub time_ms: u64,
     /// The block receipt of the last block.
     pub block_receipt: Option<Receipt>,
 }
@@ -270,7 +288,7 @@ impl Chain {
             serde_json::json!({"scheme": "ed25519", "epoch_length_windows": 64, "validators": validators});
         let mut auditor = Auditor::load_snapshot(&snapshot[..]).unwrap();
         auditor.set_genesis(&GenesisValidators::parse_json(genesis.to_string().as_bytes()).unwrap());
-        Self { auditor, version: 3, slot: 10, block_receipt: None }
+        Self { auditor, version: 3, slot: 10, time_ms: 0, block_receipt: None }
     }
 
     pub fn with_cost_limit(block_cost_limit: u64) -> Self {
@@ -279,6 +297,7 @@ impl Chain {
             auditor: Auditor::load_snapshot(&snapshot[..]).unwrap(),
             version: 1,
             slot: 10,
+            time_ms: 0,
             block_receipt: None,
         }
     }
@@ -299,6 +318,7 @@ impl Chain {
                 .collect(),
             reads: Vec::new(),
             instruction,
+            envelope: None,
         }
     }
 
@@ -307,8 +327,9 @@ impl Chain {
     }
 
     pub fn check_entries(&self, entries: &[Vec<u8>]) -> CheckedBlock {
-        let (header, payload) =
+        let (mut header, payload) =
             build_versioned_block(self.version, &self.auditor.get_head(), self.slot, entries);
+        header[81..89].copy_from_slice(&self.time_ms.to_le_bytes());
         self.auditor.get_checker().check_block(&header, &payload).unwrap()
     }
 

@@ -7,7 +7,7 @@ use bytemuck::Pod;
 use mesa_auditor::{Auditor, Table};
 use mesa_types::state::{Global, MarketTables, StateTables, TableDelta};
 use mesa_types::{
-    AccountId, AssetId, GenesisValidators, Governance, MarketId, Resource, StateDelta, WalletId,
+    AccountId, AssetId, GenesisValidators, Governance, MarketId, Resource, StateDelta, TableId, WalletId,
 };
 use serde::Serialize;
 
@@ -30,6 +30,12 @@ pub enum RecordKey {
     Order { market: u32, index: u32 },
     Policy(u32),
     TradeSequence(u32),
+    Limits(u32),
+    HoldTerms(u32),
+    TemporarySequence(u32),
+    PaymentLog(u32),
+    PaymentPage(u32),
+    PaymentRecord(u32),
 }
 
 impl RecordKey {
@@ -39,6 +45,12 @@ impl RecordKey {
             Table::Accounts => Self::Account(index),
             Table::Policies => Self::Policy(index),
             Table::TradeSequences => Self::TradeSequence(index),
+            Table::Limits => Self::Limits(index),
+            Table::HoldTerms => Self::HoldTerms(index),
+            Table::TemporarySequences => Self::TemporarySequence(index),
+            Table::PaymentLogs => Self::PaymentLog(index),
+            Table::PaymentPages => Self::PaymentPage(index),
+            Table::PaymentRecords => Self::PaymentRecord(index),
             Table::Assets => Self::Asset(index),
             Table::Holds => Self::Hold(index),
             Table::Markets => Self::Market(index),
@@ -53,8 +65,14 @@ impl RecordKey {
             Self::Wallet(id) => Resource::Wallet(WalletId(id)),
             Self::Account(id) => Resource::Account(AccountId(id)),
             Self::Asset(id) => Resource::Asset(AssetId(id)),
-            Self::Hold(_) => Resource::HOLDS,
-            Self::Policy(_) | Self::TradeSequence(_) => Resource::REGISTRY,
+            Self::Hold(_) | Self::HoldTerms(_) => Resource::HOLDS,
+            Self::Policy(_)
+            | Self::TradeSequence(_)
+            | Self::Limits(_)
+            | Self::TemporarySequence(_)
+            | Self::PaymentLog(_)
+            | Self::PaymentPage(_)
+            | Self::PaymentRecord(_) => Resource::REGISTRY,
             Self::Market(market) | Self::Seat { market, .. } | Self::Order { market, .. } => {
                 Resource::Market(MarketId(market))
             }
@@ -74,6 +92,12 @@ impl RecordKey {
             Self::Policy(index) => get_bytes(&tables.policies, index),
             Self::TradeSequence(index) => get_bytes(&tables.trade_sequences, index),
             Self::Hold(index) => get_bytes(&tables.holds, index),
+            Self::Limits(index) => tables.get_record_bytes(TableId::Limits, index),
+            Self::HoldTerms(index) => tables.get_record_bytes(TableId::HoldTerms, index),
+            Self::TemporarySequence(index) => tables.get_record_bytes(TableId::TemporarySequences, index),
+            Self::PaymentLog(index) => tables.get_record_bytes(TableId::PaymentLogs, index),
+            Self::PaymentPage(index) => tables.get_record_bytes(TableId::PaymentPages, index),
+            Self::PaymentRecord(index) => tables.get_record_bytes(TableId::PaymentRecords, index),
             Self::Market(id) => get_market(id).map(|tables| bytemuck::bytes_of(&tables.market)),
             Self::Seat { market, index } => {
                 get_market(market).and_then(|tables| get_bytes(&tables.seats, index))

@@ -2,7 +2,7 @@
 
 use mesa_api::methods::{FindWallets, GetHold};
 use mesa_auditor::Event;
-use mesa_auditor::records::Hold;
+
 use mesa_auditor::transaction::Instruction;
 use serde_json::{Value, json};
 
@@ -21,9 +21,7 @@ const MAX_WALLET_PAGES: usize = 64;
 /// Reads a hold that the receipt at `index` placed, changed or closed. `view` includes its block.
 pub(crate) fn check_hold(session: &mut Session, view: View, block: &AuditedBlock, index: u32) -> CheckResult {
     let hold = select_events(block, index).into_iter().find_map(|event| match event {
-        Event::HoldPlaced(Hold { from, hold_id, .. }) | Event::HoldChanged(Hold { from, hold_id, .. }) => {
-            Some((from, hold_id, false))
-        }
+        Event::HoldPlaced(hold) | Event::HoldChanged(hold) => Some((hold.get_from(), hold.hold_id, false)),
         Event::HoldClosed { from, hold_id, .. } => Some((from, hold_id, true)),
         _ => None,
     });
@@ -41,7 +39,7 @@ pub(crate) fn check_hold(session: &mut Session, view: View, block: &AuditedBlock
 pub(crate) fn check_placed_hold(session: &mut Session, view: View, from: u32, hold_id: u64) -> CheckResult {
     let answer = session.read_state::<GetHold>(view, json!({"from": from, "holdId": hold_id}))?;
     let mut holds = require_known(session.window.iter_live_holds(answer.height))?;
-    if let Some(hold) = holds.find(|hold| (hold.from, hold.hold_id) == (from, hold_id)) {
+    if let Some(hold) = holds.find(|hold| (hold.get_from(), hold.hold_id) == (from, hold_id)) {
         return compare_json("value", &answer.value, &json!({"hold": encode_hold(&hold), "ending": null}));
     }
     compare_json("value.hold", &answer.value["hold"], &Value::Null)?;

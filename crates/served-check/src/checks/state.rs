@@ -216,7 +216,7 @@ fn check_seat(session: &mut Session, view: View, market: u32, wallet: u32) -> Ch
 
 fn check_holds(session: &mut Session, view: View, account: u32) -> CheckResult {
     let (mut cursor, mut last_key) = (Value::Null, None);
-    let get_key = |hold: &Hold| Some((hold.hold_id, hold.from));
+    let get_key = |hold: &Hold| Some((hold.hold_id, hold.get_from()));
     for _ in 0..MAX_HOLD_PAGES {
         let answer = read_existing::<GetHolds>(
             session,
@@ -225,10 +225,10 @@ fn check_holds(session: &mut Session, view: View, account: u32) -> CheckResult {
             account,
             HAS_ACCOUNT,
         )?;
-        let mut holds = Vec::from_iter(
-            require_known(session.window.iter_live_holds(answer.height))?
-                .filter(|hold| [hold.from, hold.to].contains(&account) && get_key(hold) > last_key),
-        );
+        let mut holds =
+            Vec::from_iter(require_known(session.window.iter_live_holds(answer.height))?.filter(|hold| {
+                [hold.get_from(), hold.get_to()].contains(&account) && get_key(hold) > last_key
+            }));
         holds.sort_by_key(get_key);
         cursor = answer.value["nextCursor"].clone();
         if !cursor.is_null() {
@@ -242,7 +242,7 @@ fn check_holds(session: &mut Session, view: View, account: u32) -> CheckResult {
                 .is_some_and(|block| block.header.version >= FIRST_INDEXED_RULES_VERSION)
         {
             let view = View { min_slot: Some(answer.slot), ..view };
-            allow_inconclusive(check_placed_hold(session, view, hold.from, hold.hold_id))?;
+            allow_inconclusive(check_placed_hold(session, view, hold.get_from(), hold.hold_id))?;
         }
         if cursor.is_null() {
             break;
