@@ -9,6 +9,8 @@
 //! - `prediction` keeps each sender's nonce at the chain tip in the [`WalletTable`], without executing blocks. Nonces
 //!   alone decide what is left of a lane, so duplicates, forks and repaired blocks need no further state.
 //! - `allowances` counts the unconfirmed entries that a sender has paid for. `credit` lets it exceed them while no entries go unpaid.
+//! - `throttle` lowers the blocks' cost target to what a quorum can execute, and `lane_limits` derives from it how much
+//!   waits in a lane, in the outbox and before admission.
 //! - `omission` detects the leaders that leave most lanes out of their blocks.
 //! - [`Mempool`] drives all of them from the outputs of consensus, in the validator and in the simulator.
 
@@ -17,6 +19,7 @@ mod credit;
 mod discard_budget;
 mod exchange;
 mod interface;
+mod lane_limits;
 mod maker_priority;
 mod mempool;
 mod omission;
@@ -24,6 +27,7 @@ mod outbox;
 mod packer;
 mod pool;
 mod prediction;
+mod throttle;
 #[cfg(test)]
 mod unpaid_work_tests;
 mod wallet_source;
@@ -35,7 +39,8 @@ pub use interface::{Action, Destination, LaneCounters, MempoolConfig, PackedBloc
 pub use mempool::Mempool;
 #[cfg(feature = "fault-injection")]
 pub use mempool::faults::{FORGED_SIGNATURE, LaneFault};
-pub use outbox::{Outbox, OutboxError, PendingStatus, PendingTransaction, SenderState};
+pub use outbox::{Outbox, OutboxError, PendingStatus, PendingTransaction, QueuePosition, SenderState};
+pub use throttle::ChainProgress;
 pub use wallet_source::{MemoryWallets, WalletSource};
 pub use wallet_table::WalletTable;
 

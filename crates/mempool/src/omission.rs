@@ -63,8 +63,8 @@ fn is_packable(entry: &[u8], wallets: &WalletTable, tip: &BlockHeader) -> bool {
     })
 }
 
-/// Whether the entries of `tip` that consume a nonce use half of a block's cost or length.
-fn is_half_full(tip: &Block, wallets: &WalletTable, config: &MempoolConfig) -> bool {
+/// Whether the entries of `tip` that consume a nonce use half of `cost_target` or of a block's length.
+fn is_half_full(tip: &Block, wallets: &WalletTable, config: &MempoolConfig, cost_target: u64) -> bool {
     let (mut nonces, mut cost, mut byte_count) = (HashSet::default(), 0, 0);
     for entry in tip.iter_entries() {
         let Ok(transaction) = Transaction::decode(entry) else { continue };
@@ -77,12 +77,12 @@ fn is_half_full(tip: &Block, wallets: &WalletTable, config: &MempoolConfig) -> b
             byte_count += entry.len();
         }
     }
-    cost >= config.block_cost_target / 2 || byte_count >= config.max_block_bytes / 2
+    cost >= cost_target / 2 || byte_count >= config.max_block_bytes / 2
 }
 
 impl OmissionDetector {
     /// Samples the lanes if `tip`, the last block that `wallets` covers, is new. Returns the report if it ends a window
-    /// that deferred entries.
+    /// that deferred entries. No correct leader has a lower target than `min_cost_target`.
     pub fn check_tip(
         &mut self,
         now: Duration,
@@ -90,6 +90,7 @@ impl OmissionDetector {
         pool: &Pool,
         wallets: &WalletTable,
         exchange: &Exchange,
+        min_cost_target: u64,
     ) -> Option<Action> {
         let (header, config) = (tip.get_header(), &exchange.config);
         match self.samples.front().map(|sample| sample.block_id) {
@@ -99,8 +100,7 @@ impl OmissionDetector {
         }
         for sample in &mut self.samples {
             sample.entries.retain(|(_, entry)| {
-                is_packable(entry, wallets, header)
-                    && !may_exceed_budget(entry, tip, config.block_cost_target)
+                is_packable(entry, wallets, header) && !may_exceed_budget(entry, tip, min_cost_target)
             });
         }
         let entries = Vec::from_iter(pool.iter_lanes().filter_map(|(origin, lane)| {
@@ -124,7 +124,7 @@ impl OmissionDetector {
         let deferred_age = if exchange.has_local_quorum() { LOCAL_DEFERRED_AGE } else { DEFERRED_AGE };
         let is_reported = (is_overdue || self.has_omitted_lanes(deferred_age, now, config))
             && !self.has_backpressure(header, config)
-            && !is_half_full(tip, wallets, config);
+            && !is_half_full(tip, wallets, config, min_cost_target);
         is_reported.then_some(Action::ReportOmission { block_id: tip.get_id(), is_overdue })
     }
 

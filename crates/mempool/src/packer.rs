@@ -2,13 +2,14 @@
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
+use std::iter::Peekable;
 use std::ops::Range;
 
 use bytes::Bytes;
-use foldhash::HashMap;
 use foldhash::quality::FixedState;
+use foldhash::{HashMap, HashSet};
 use mesa_types::block::MAX_BLOCK_ENTRIES;
-use mesa_types::{Slot, Transaction, ValidatorId, WalletId};
+use mesa_types::{SequenceId, Slot, Transaction, ValidatorId, WalletId};
 
 use crate::discard_budget::DiscardBudget;
 use crate::exchange::wire::BatchId;
@@ -18,6 +19,8 @@ use crate::{UNPAID_BYTES_PER_SLOT, WalletTable};
 
 /// The cost that one lane adds before the next lane is served, unless that exceeds its share of the block.
 const QUANTUM_COST: u64 = 20_000;
+/// A sender with more pending entries has a backlog.
+const MAX_LIGHT_ENTRIES: usize = 16;
 
 /// The block to pack, and how full it may be.
 pub(crate) struct PackingRequest {
@@ -28,6 +31,10 @@ pub(crate) struct PackingRequest {
     pub cost_target: u64,
     /// It also stops when they and the discard costs sum to this.
     pub max_cost: u64,
+    /// The scan of a lane ends after this many runs that cannot be packed.
+    pub max_skipped_runs: usize,
+    /// Whether the executors limit `cost_target`. Light senders then get up to half of it before the backlogs do.
+    pub is_throttled: bool,
 }
 
 /// Consecutive entries of one batch that are consecutive in the payload too.
@@ -45,13 +52,26 @@ impl Segment {
     }
 }
 
-type Candidate<'a> = (ValidatorId, &'a PooledBatch, &'a PooledEntry);
+#[derive(Clone, Copy)]
+struct Candidate<'a> {
+    origin: ValidatorId,
+    batch: &'a PooledBatch,
+    index: usize,
+}
+
+impl<'a> Candidate<'a> {
+    fn get_entry(&self) -> &'a PooledEntry {
+        &self.batch.entries[self.index]
+    }
+}
 
 struct Packer<'a> {
     request: &'a PackingRequest,
     wallets: &'a mut WalletTable,
-    /// The entries that were reached before their predecessor.
+    /// The first entries of the runs that were reached before their predecessor.
     waiting: HashMap<(WalletId, u64), Candidate<'a>>,
+    /// The sequences that the current scan leaves out.
+    deferred_sequences: HashSet<SequenceId>,
     unpaid_bytes: HashMap<ValidatorId, usize>,
     discard_budget: DiscardBudget,
     segments: Vec<Segment>,
@@ -69,32 +89,14 @@ pub(crate) fn select_entries(
     request: &PackingRequest,
     is_available: &impl Fn(BatchId) -> bool,
 ) -> Vec<Segment> {
-    // Entries that cannot be packed stay in the pool, so this bounds the time that each block spends on them.
-    let get_skippable_count = |origin| {
-        pool.get_receive_limit(origin).min(request.cost_target as usize / 4).div_ceil(MIN_ENTRY_BYTES)
-    };
-    let start_scan = |origin, first_slot: Slot| {
-        let batches = pool
-            .iter_batches(origin)
-            .filter(move |batch| batch.arrival_slot >= first_slot && batch.id.is_none_or(is_available));
-        let candidates =
-            batches.flat_map(move |batch| batch.iter_pending().map(move |entry| (origin, batch, entry)));
-        (origin, first_slot, candidates, get_skippable_count(origin))
-    };
-    let recent_slot = Slot(request.slot.0.saturating_sub(Slot::PER_WINDOW / 2));
-    let mut lanes =
-        VecDeque::from_iter(pool.iter_lanes().map(|(origin, _)| start_scan(origin, Slot::GENESIS)));
-    // A hash, because the slot's remainder would favor the same lane in every window of this leader.
-    lanes.rotate_left(FixedState::default().hash_one(request.slot) as usize % lanes.len().max(1));
-    // A round must fit into the block, or the lanes that follow the busy ones would starve.
-    let quantum_cost = (request.cost_target / lanes.len().max(1) as u64).clamp(1, QUANTUM_COST);
-    let quantum_bytes = (request.max_byte_count / lanes.len().max(1)).max(1);
-    let (waiting, unpaid_bytes, segments, byte_count, entry_count, cost, is_full) = Default::default();
+    let (waiting, unpaid_bytes, segments, byte_count, entry_count, cost, is_full, deferred_sequences) =
+        Default::default();
     let discard_budget = DiscardBudget::new(request.cost_target);
     let mut packer = Packer {
         request,
         wallets,
         waiting,
+        deferred_sequences,
         unpaid_bytes,
         discard_budget,
         segments,
@@ -103,53 +105,149 @@ pub(crate) fn select_entries(
         cost,
         is_full,
     };
-    while !packer.is_full
-        && let Some((origin, first_slot, mut candidates, mut skippable_count)) = lanes.pop_front()
-    {
-        let (end_cost, end_bytes) = (packer.cost + quantum_cost, packer.byte_count + quantum_bytes);
-        let has_more = candidates.any(|candidate| {
-            if candidate.2.range.start == 0 {
-                candidate.1.preload_wallets(packer.wallets);
-                packer.wallets.preload_allowances(candidate.1.iter_pending().map(PooledEntry::get_sequence));
-            }
-            if !packer.offer_entry(candidate) {
-                skippable_count = skippable_count.saturating_sub(1);
-            }
-            packer.is_full
-                || skippable_count == 0
-                || packer.cost >= end_cost
-                || packer.byte_count >= end_bytes
-        });
-        if has_more && skippable_count > 0 {
-            lanes.push_back((origin, first_slot, candidates, skippable_count));
-        } else if has_more && first_slot < recent_slot {
-            // Otherwise wallets with nonce gaps would hide all later entries of their origin.
-            lanes.push_front(start_scan(origin, recent_slot));
+    if request.is_throttled {
+        packer.deferred_sequences = find_busy_sequences(pool, request);
+        if !packer.deferred_sequences.is_empty() {
+            packer.scan_lanes(pool, request.cost_target / 2, is_available);
+            packer.deferred_sequences.clear();
         }
     }
+    packer.scan_lanes(pool, request.cost_target, is_available);
     packer.segments
 }
 
+/// Entries that cannot be packed stay in the pool, so this bounds the time that each block spends on them.
+fn count_skippable_runs(pool: &Pool, origin: ValidatorId, request: &PackingRequest) -> usize {
+    pool.get_receive_limit(origin).div_ceil(MIN_ENTRY_BYTES).min(request.max_skipped_runs)
+}
+
+/// Returns the sequences that have over [`MAX_LIGHT_ENTRIES`] pending.
+fn find_busy_sequences(pool: &Pool, request: &PackingRequest) -> HashSet<SequenceId> {
+    let mut counts = HashMap::<SequenceId, usize>::default();
+    for (origin, lane) in pool.iter_lanes() {
+        let entries = lane.iter_batches().flat_map(PooledBatch::iter_pending);
+        for entry in entries.take(count_skippable_runs(pool, origin, request)) {
+            *counts.entry(entry.get_sequence()).or_default() += 1;
+        }
+    }
+    counts.into_iter().filter(|(_, count)| *count > MAX_LIGHT_ENTRIES).map(|(sequence, _)| sequence).collect()
+}
+
+/// A position in one lane.
+struct LaneScan<I: Iterator> {
+    origin: ValidatorId,
+    /// It omits the batches that arrived before this slot.
+    first_slot: Slot,
+    batches: Peekable<I>,
+    /// That of the next entry in the first of `batches`.
+    index: usize,
+    /// The runs that it may still skip.
+    skippable_count: usize,
+}
+
+impl<'a, I: Iterator<Item = &'a PooledBatch>> LaneScan<I> {
+    /// Returns false at the lane's end. An entry that is not packed takes its run with it, so that a wallet's backlog
+    /// counts as a few skips.
+    fn offer_next_entry(&mut self, packer: &mut Packer<'a>) -> bool {
+        let Some(&batch) = self.batches.peek() else { return false };
+        if let [entry, ..] = &batch.entries[self.index..]
+            && entry.is_pending()
+        {
+            if self.index == 0 {
+                batch.preload_wallets(packer.wallets);
+                packer.wallets.preload_allowances(batch.iter_pending().map(PooledEntry::get_sequence));
+            }
+            if !packer.offer_entry(Candidate { origin: self.origin, batch, index: self.index }) {
+                self.skippable_count -= 1;
+                self.index += entry.successor_count as usize;
+            }
+        }
+        self.index += 1;
+        if self.index >= batch.entries.len() {
+            self.batches.next();
+            self.index = 0;
+        }
+        true
+    }
+}
+
 impl<'a> Packer<'a> {
-    /// Packs `candidate` if it has its sequence's next nonce, followed by the waiting entries that it unblocks. Returns
+    /// Serves the lanes round-robin, until the block's cost reaches `end_cost`.
+    fn scan_lanes(&mut self, pool: &'a Pool, end_cost: u64, is_available: &impl Fn(BatchId) -> bool) {
+        let request = self.request;
+        let start_scan = |origin, first_slot: Slot| {
+            let batches = pool
+                .iter_batches(origin)
+                .filter(move |batch| batch.arrival_slot >= first_slot && batch.id.is_none_or(is_available));
+            let skippable_count = count_skippable_runs(pool, origin, request);
+            LaneScan { origin, first_slot, batches: batches.peekable(), index: 0, skippable_count }
+        };
+        let recent_slot = Slot(request.slot.0.saturating_sub(Slot::PER_WINDOW / 2));
+        let mut lanes =
+            VecDeque::from_iter(pool.iter_lanes().map(|(origin, _)| start_scan(origin, Slot::GENESIS)));
+        // A hash, because the slot's remainder would favor the same lane in every window of this leader.
+        lanes.rotate_left(FixedState::default().hash_one(request.slot) as usize % lanes.len().max(1));
+        // A round must fit into the block, or the lanes that follow the busy ones would starve.
+        let quantum_cost =
+            (end_cost.saturating_sub(self.cost) / lanes.len().max(1) as u64).clamp(1, QUANTUM_COST);
+        let quantum_bytes = (request.max_byte_count / lanes.len().max(1)).max(1);
+        self.waiting.clear();
+        while !self.is_full
+            && self.cost < end_cost
+            && let Some(mut scan) = lanes.pop_front()
+        {
+            let (turn_end_cost, turn_end_bytes) = (self.cost + quantum_cost, self.byte_count + quantum_bytes);
+            while !self.is_full
+                && self.cost < turn_end_cost
+                && self.byte_count < turn_end_bytes
+                && scan.skippable_count > 0
+                && scan.offer_next_entry(self)
+            {}
+            if scan.skippable_count > 0 {
+                lanes.extend(scan.batches.peek().is_some().then_some(scan));
+            } else if scan.first_slot < recent_slot {
+                // Otherwise many wallets with nonce gaps would hide all later entries of their origin.
+                lanes.push_front(start_scan(scan.origin, recent_slot));
+            }
+        }
+    }
+
+    /// Packs `candidate` if it has its sequence's next nonce, followed by the waiting runs that it unblocks. Returns
     /// whether the block or its ancestors have its nonce.
     fn offer_entry(&mut self, candidate: Candidate<'a>) -> bool {
-        let &PooledEntry { wallet, mut nonce, .. } = candidate.2;
-        let expected_nonce = self.wallets.predict_nonce(candidate.2.get_sequence());
+        let entry @ &PooledEntry { wallet, mut nonce, .. } = candidate.get_entry();
+        if self.deferred_sequences.contains(&entry.get_sequence()) {
+            return false;
+        }
+        let expected_nonce = self.wallets.predict_nonce(entry.get_sequence());
         if nonce > expected_nonce {
-            self.waiting.entry((wallet, nonce)).or_insert(candidate);
+            self.insert_waiting(candidate);
         }
         let mut is_packed = nonce == expected_nonce && !self.is_full && self.append_entry(candidate);
         while is_packed && !self.waiting.is_empty() && !self.is_full {
             nonce += 1;
-            is_packed = self.waiting.remove(&(wallet, nonce)).is_some_and(|next| self.append_entry(next));
+            let Some(next) = self.waiting.remove(&(wallet, nonce)) else { break };
+            is_packed = next.get_entry().is_pending() && self.append_entry(next);
+            if next.get_entry().successor_count > 0 {
+                self.insert_waiting(Candidate { index: next.index + 1, ..next });
+            }
         }
-        candidate.2.nonce < self.wallets.predict_nonce(candidate.2.get_sequence())
+        entry.nonce < self.wallets.predict_nonce(entry.get_sequence())
+    }
+
+    /// Of two runs that start with the same nonce, it keeps the longer.
+    fn insert_waiting(&mut self, candidate: Candidate<'a>) {
+        let entry = candidate.get_entry();
+        let waiting = self.waiting.entry((entry.wallet, entry.nonce)).or_insert(candidate);
+        if waiting.get_entry().successor_count < entry.successor_count {
+            *waiting = candidate;
+        }
     }
 
     /// Appends the entry if it fits, will consume its nonce, and is within its sequence's allowance and the discard budget.
-    fn append_entry(&mut self, (origin, batch, entry): Candidate<'a>) -> bool {
-        let &PackingRequest { slot, rules_version, max_byte_count, cost_target, max_cost } = self.request;
+    fn append_entry(&mut self, candidate: Candidate<'a>) -> bool {
+        let (Candidate { origin, batch, .. }, entry) = (candidate, candidate.get_entry());
+        let &PackingRequest { slot, rules_version, max_byte_count, cost_target, max_cost, .. } = self.request;
         let bytes = batch.get_entry_bytes(entry);
         let Ok(transaction) = Transaction::decode(bytes) else { return false };
         if entry.nonce >= self.wallets.get_nonce_limit(entry.get_sequence())

@@ -5,7 +5,7 @@
 //! - The outbox: a wallet may hold as much as remains free.
 //! - A lane: wallets are served round-robin, and one may have as much pending as remains free. The lane's size follows
 //!   what recent blocks took from it, and their spare capacity.
-//! - Block space: lanes are served round-robin by cost. Packing pauses while eight full blocks await confirmation.
+//! - Block space: lanes are served round-robin by cost, up to what a quorum can execute. Packing pauses while eight full blocks await confirmation.
 //! - Work that failures can discard: half of a block's cost target, of which a wallet may take as much as remains free.
 //! - Unpaid block space: a sender's unconfirmed entries are limited by the fees paid for it. While no entries go
 //!   unpaid, it has 16,384 on credit, and each unpaid entry suspends all credit for one block. After an unpaid one it
@@ -57,10 +57,17 @@ pub(crate) struct PooledEntry {
     pub nonce: u64,
     /// Its frame within the batch.
     pub range: Range<u32>,
+    /// The entries that directly follow it with its sequence's next nonces. They and it form a run.
+    pub successor_count: u32,
     state: EntryState,
 }
 
 impl PooledEntry {
+    #[inline]
+    pub fn is_pending(&self) -> bool {
+        self.state == EntryState::Pending
+    }
+
     #[inline]
     pub fn get_sequence(&self) -> SequenceId {
         SequenceId::from_nonce(self.wallet, self.nonce)
@@ -72,7 +79,7 @@ pub(crate) struct PooledBatch {
     pub id: Option<BatchId>,
     /// The framed entries.
     pub frames: Bytes,
-    entries: Vec<PooledEntry>,
+    pub entries: Vec<PooledEntry>,
     pub arrival_slot: Slot,
     /// The tip's slot when the last pending entry ended.
     end_slot: Option<Slot>,
@@ -80,7 +87,7 @@ pub(crate) struct PooledBatch {
 
 impl PooledBatch {
     pub fn iter_pending(&self) -> impl DoubleEndedIterator<Item = &PooledEntry> {
-        self.entries.iter().filter(|entry| entry.state == EntryState::Pending)
+        self.entries.iter().filter(|entry| entry.is_pending())
     }
 
     pub fn get_entry_bytes(&self, entry: &PooledEntry) -> &[u8] {
@@ -206,10 +213,10 @@ impl Pool {
         self.recent_bytes / RECENT_BLOCK_COUNT
     }
 
-    /// Returns the pending bytes that `origin` may have while blocks are full.
+    /// Returns the pending bytes that `origin` may have while blocks are full and not throttled.
     /// The limit follows what blocks take from its lane, so a backlog
     /// waits in the outbox, where it is shared among wallets.
-    pub fn get_send_limit(&self, origin: ValidatorId) -> usize {
+    fn get_send_limit(&self, origin: ValidatorId) -> usize {
         self.base_bytes + self.get_recent_bytes(origin)
     }
 
@@ -231,7 +238,21 @@ impl Pool {
             let start = end;
             end += (PayloadBuilder::FRAME_OVERHEAD_BYTES + entry.len()) as u32;
             let Some(Envelope { wallet, nonce, .. }) = Envelope::peek(entry) else { return false };
-            entries.push(PooledEntry { wallet, nonce, range: start..end, state: EntryState::Pending });
+            entries.push(PooledEntry {
+                wallet,
+                nonce,
+                range: start..end,
+                successor_count: 0,
+                state: EntryState::Pending,
+            });
+        }
+        for index in (1..entries.len()).rev() {
+            let [entry, next] = &mut entries[index - 1..=index] else {
+                unreachable!("the range has two entries")
+            };
+            if next.wallet == entry.wallet && next.nonce.checked_sub(1) == Some(entry.nonce) {
+                entry.successor_count = next.successor_count + 1;
+            }
         }
         let batch = PooledBatch { id, frames, entries, arrival_slot: self.next_slot, end_slot: None };
         let is_new = !batch.is_reached(wallets);

@@ -53,6 +53,11 @@ impl Prediction {
         self.applied_blocks.back()
     }
 
+    /// Returns the applied blocks, oldest first.
+    pub fn get_chain(&self) -> &VecDeque<Block> {
+        &self.applied_blocks
+    }
+
     /// Moves the prediction to the end of the block `tip_id`.
     pub fn set_tip(&mut self, tip_id: BlockId) {
         let ancestors = std::iter::successors(self.blocks.get(&tip_id), |block| {

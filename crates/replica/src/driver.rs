@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use mesa_consensus::{Core, DecidedBlock, Input, Output};
 use mesa_guard::{ConfirmedResult, GuardEvent};
-use mesa_mempool::Destination;
+use mesa_mempool::{ChainProgress, Destination};
 use mesa_types::Block;
 
 use crate::commit::release_reads;
@@ -14,6 +14,9 @@ use crate::execution::ExecutionResults;
 use crate::publication::PublicationCheck;
 use crate::set_proofs::SetProofBuilder;
 use crate::{Commit, Effect, Event, LogBatch, LogEntry, Outbound, PublishedChain, ReceiptEvent, ResultError};
+
+/// The progress travels with the next view, which saves the mempool's thread a wake-up, unless it has this many items.
+const MAX_PROGRESS_LENGTH: usize = 16;
 
 /// The state of the consensus thread.
 ///
@@ -34,6 +37,9 @@ pub struct Replica {
     set_proofs: SetProofBuilder,
     /// The set of the last [`Effect::SetAdopted`], or the latest one at the start.
     reported_set_number: u32,
+    last_progress: ChainProgress,
+    /// The items of the next [`Effect::ProgressRecorded`].
+    progress: Vec<ChainProgress>,
 }
 
 impl Replica {
@@ -50,6 +56,8 @@ impl Replica {
             finalized_height: 0,
             effects: VecDeque::new(),
             publication: PublicationCheck::default(),
+            last_progress: ChainProgress::default(),
+            progress: Vec::new(),
         }
     }
 
@@ -89,6 +97,26 @@ impl Replica {
             self.evidence.observe_input(now, &input);
             self.core.handle_input(now, input);
             self.report_adopted_set();
+            self.record_progress(now);
+        }
+    }
+
+    fn record_progress(&mut self, time: Duration) {
+        let [certified_slot, confirmed_slot] = self.core.get_quorum_slots();
+        let (is_executing, block_interval) = (self.core.is_executing(), self.core.get_block_interval());
+        let progress = ChainProgress { time, certified_slot, confirmed_slot, is_executing, block_interval };
+        if (ChainProgress { time, ..self.last_progress }) != progress {
+            self.last_progress = progress;
+            self.progress.push(progress);
+        }
+        if self.progress.len() >= MAX_PROGRESS_LENGTH {
+            self.report_progress();
+        }
+    }
+
+    fn report_progress(&mut self) {
+        if !self.progress.is_empty() {
+            self.effects.push_back(Effect::ProgressRecorded(std::mem::take(&mut self.progress)));
         }
     }
 
@@ -164,7 +192,10 @@ impl Replica {
             Output::Disseminate(proposal) => Effect::Transmit(Outbound::Disseminate(proposal)),
             Output::SendProposal { to, proposal } => Effect::Transmit(Outbound::Proposal { to, proposal }),
             Output::ServeStored { to, heights } => Effect::ServeStored { to, heights },
-            Output::BuildPayload(template) => Effect::BuildPayload(template),
+            Output::BuildPayload(template) => {
+                self.report_progress();
+                Effect::BuildPayload(template)
+            }
             Output::StoreProposal(proposal) => {
                 let block = proposal.block.clone();
                 self.log_batch.entries.push(LogEntry::Proposal(proposal));
@@ -199,6 +230,7 @@ impl Replica {
             }
             Output::ViewChanged(view) => {
                 self.evidence.set_current_slot(view.next_slot);
+                self.report_progress();
                 Effect::ViewChanged(view)
             }
             Output::PeersChanged(statuses) => Effect::PeersChanged(statuses),

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use mesa_consensus::{BlockTemplate, HaltReason, Input, LeaderView, PeerStatus, ReadTiming};
 use mesa_guard::{ConfirmedResult, GuardEvent};
+use mesa_mempool::ChainProgress;
 use mesa_types::{Block, BlockId, SetProof, ValidatorId};
 
 use crate::{Commit, Evidence, LogBatch, Outbound, ReceiptEvent};
@@ -36,6 +37,8 @@ pub enum Effect {
     BlockStored(Block),
     /// Tell the router and the mempool that the window or the newest block changed.
     ViewChanged(LeaderView),
+    /// Tell the mempool how consensus has progressed since the last of these.
+    ProgressRecorded(Vec<ChainProgress>),
     /// A validator's silence, health or site changed. The list is indexed by validator.
     PeersChanged(Arc<[PeerStatus]>),
     /// Append the batch to the log and fsync it. Answer with [`Input::Durable`] if it has a sequence.

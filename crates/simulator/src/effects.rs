@@ -51,6 +51,7 @@ impl Simulation {
                 running.mempool.insert_block(block.clone());
                 self.trace_event(index, TraceEvent::Stored(block));
             }
+            Effect::ProgressRecorded(progress) => running.mempool.handle_progress(&progress),
             Effect::ViewChanged(view) => {
                 let route = running.router.route_view(&view);
                 running.window = get_window(view.tip_slot);

@@ -128,10 +128,12 @@ impl Simulation {
                     let route = self.get_running(index).router.route_proposal(leader, proposal);
                     route.into_iter().try_for_each(|route| self.follow_route(index, route))?;
                 }
-                Action::ReportOmission { block_id, is_overdue } => self
-                    .get_running(index)
-                    .queue
-                    .push_local(Event::Input(Input::Omission { block_id, is_overdue })),
+                Action::ReportOmission { block_id, is_overdue } => {
+                    self.report.omission_count += 1;
+                    self.get_running(index)
+                        .queue
+                        .push_local(Event::Input(Input::Omission { block_id, is_overdue }))
+                }
                 Action::Verify { origin, entries } => {
                     if !verify_entries(&entries) {
                         self.get_running(index).mempool.ban_origin(origin);

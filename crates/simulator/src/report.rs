@@ -61,6 +61,8 @@ pub struct Report {
     pub peak_usage: MemoryUsage,
     /// The number of transactions that a full outbox refused.
     pub refused_count: u64,
+    /// The number of times that a mempool reported a window for omitting entries.
+    pub omission_count: u64,
 }
 
 /// Returns the element of `sorted` that `percent` percent of the others do not exceed.

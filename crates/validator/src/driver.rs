@@ -241,6 +241,7 @@ impl Driver {
                 self.metrics.latency.post_event(TraceEvent::Stored(block.clone()));
                 self.mempool.notify_block_stored(block);
             }
+            Effect::ProgressRecorded(progress) => self.mempool.notify_progress(progress),
             Effect::ViewChanged(view) => {
                 #[cfg(feature = "fault-injection")]
                 for fault in self.inbox.take_due_faults(view.next_slot) {

@@ -10,7 +10,9 @@ use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use mesa_consensus::{BlockTemplate, CommitteeAuthenticator, Input, LeaderView, PeerStatus};
 use mesa_crypto::Committee;
 use mesa_guard::ArrivalVerifier;
-use mesa_mempool::{Action, LaneCounters, Mempool, MempoolConfig, Outbox, WalletSource, WalletTable};
+use mesa_mempool::{
+    Action, ChainProgress, LaneCounters, Mempool, MempoolConfig, Outbox, WalletSource, WalletTable,
+};
 use mesa_network::NetworkHandle;
 use mesa_replica::{LatencyCause, TraceEvent};
 use mesa_rpc::{Admission, RpcServer};
@@ -40,6 +42,7 @@ pub(crate) enum Event {
     /// A batch of this origin has an invalid signature.
     InvalidBatch(ValidatorId),
     BlockStored(Block),
+    ProgressRecorded(Vec<ChainProgress>),
     ViewChanged(LeaderView),
     PeersChanged(Arc<[PeerStatus]>),
     BuildPayload(BlockTemplate),
@@ -99,6 +102,10 @@ impl MempoolHandle {
 
     pub fn notify_block_stored(&self, block: Block) {
         self.post_event(Event::BlockStored(block));
+    }
+
+    pub fn notify_progress(&self, progress: Vec<ChainProgress>) {
+        self.post_event(Event::ProgressRecorded(progress));
     }
 
     pub fn notify_view_changed(&self, view: LeaderView) {
@@ -277,6 +284,7 @@ impl MempoolService {
             Event::InjectFault(fault, slot) => self.mempool.inject_fault(fault, slot),
             Event::InvalidBatch(origin) => self.mempool.ban_origin(origin),
             Event::BlockStored(block) => self.mempool.insert_block(block),
+            Event::ProgressRecorded(progress) => self.mempool.handle_progress(&progress),
             Event::ViewChanged(view) => self.mempool.change_view(view),
             Event::PeersChanged(statuses) => self.mempool.set_peer_statuses(statuses),
             Event::CommitteeChanged(committee) => self.mempool.set_committee(committee),

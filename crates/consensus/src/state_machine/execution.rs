@@ -78,6 +78,16 @@ impl Execution {
 }
 
 impl Core {
+    /// Whether an [`Output::Execute`] awaits its answer.
+    pub fn is_executing(&self) -> bool {
+        !self.execution.is_idle()
+    }
+
+    /// Returns the length of a slot under rule P5.
+    pub fn get_block_interval(&self) -> Duration {
+        self.pacing.get_block_interval()
+    }
+
     pub(super) fn is_backlogged(&self) -> bool {
         self.tree.get_confirmed_tip().height - self.execution.reported_height >= MAX_BACKLOG_BLOCKS
     }

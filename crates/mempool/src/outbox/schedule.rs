@@ -14,6 +14,7 @@ use mesa_types::{PayloadBuilder, SequenceId, Slot, Transaction};
 
 use super::sequence_queue::SequenceQueue;
 use super::{OutboxError, PendingTransaction};
+use crate::lane_limits::LaneLimits;
 use crate::pool::MIN_ENTRY_BYTES;
 use crate::{BATCH_BYTES, BATCH_LIFETIME_SLOTS, UNPAID_BYTES_PER_SLOT, WalletTable};
 
@@ -25,6 +26,15 @@ const QUANTUM_DISCARD_COST: u64 = REVERSAL_DISCARD_COST;
 /// A sequence that moves here from another origin brings transactions that unconfirmed blocks contain. More than this
 /// many are skipped, because its new ones would wait behind them.
 const MAX_REPEATED_ENTRIES: u64 = (BATCH_BYTES / MIN_ENTRY_BYTES) as u64;
+
+/// A transaction behind a nonce gap is sent once it is this near to the chain tip. Its gap may be a request that arrives
+/// late, and it is then sent again.
+const MAX_BLOCKED_LEAD: u64 = 1_024;
+
+/// Whether `nonce` is within two quanta of its sequence's `tip_nonce`. The later ones are that sequence's backlog.
+pub(crate) fn is_leading_nonce(nonce: u64, tip_nonce: u64) -> bool {
+    nonce.saturating_sub(tip_nonce) < 2 * QUANTUM_ENTRIES
+}
 
 /// When a sequence can add its next transaction.
 enum Eligibility {
@@ -50,12 +60,34 @@ pub(super) struct Schedule {
     next_slot: Slot,
     /// What sequences with an unpaid fee have added in this slot.
     unpaid_bytes: usize,
+    limits: LaneLimits,
+    /// The length of the lane's pending entries that have a leading nonce.
+    leading_bytes: usize,
+    /// Whether the last block left half of the bytes that congest the lane.
+    may_be_congested: bool,
 }
 
 impl Schedule {
     pub fn has_ready_sequence(&self) -> bool {
         !self.ready_sequences.is_empty()
             || (self.free_discard_cost > 0 && !self.discarding_sequences.is_empty())
+    }
+
+    /// Counts what waits for a block, without the sequences' backlogs, which delay only their own sequence.
+    fn count_waiting_bytes(&self) -> usize {
+        self.leading_bytes + self.ready_sequences.len() * MIN_ENTRY_BYTES
+    }
+
+    pub fn set_lane_usage(&mut self, limits: LaneLimits, leading_bytes: usize, has_new_block: bool) {
+        (self.limits, self.leading_bytes) = (limits, leading_bytes);
+        // Only a block changes this, so a window timeout alone congests no lane.
+        if has_new_block {
+            self.may_be_congested = self.count_waiting_bytes() > limits.congested_bytes / 2;
+        }
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.may_be_congested && self.count_waiting_bytes() > self.limits.congested_bytes
     }
 
     /// Adds `sequence` if it has an unsent transaction.
@@ -187,7 +219,11 @@ impl Schedule {
             }
             // A sequence may have as much in the lane as remains free, so a backlog never fills it.
             let lane_bytes = nonce.saturating_sub(tip_nonce) as usize * byte_count;
-            if batch.get_byte_count() + lane_bytes >= free_bytes
+            let is_leading = is_leading_nonce(nonce, tip_nonce);
+            let reserved_bytes =
+                if is_leading { lane_bytes } else { lane_bytes.max(self.limits.reserved_bytes) };
+            if batch.get_byte_count() + reserved_bytes >= free_bytes
+                || (is_blocked && nonce.saturating_sub(tip_nonce) > MAX_BLOCKED_LEAD)
                 || (has_unpaid_fee && self.unpaid_bytes >= UNPAID_BYTES_PER_SLOT)
             {
                 return Eligibility::NextSlot;
@@ -205,6 +241,7 @@ impl Schedule {
                 self.free_discard_cost = self.free_discard_cost.saturating_sub(discard_cost);
             }
             batch.push(&transaction.bytes);
+            self.leading_bytes += if is_leading && !is_blocked { byte_count } else { 0 };
             self.unpaid_bytes += if has_unpaid_fee { byte_count } else { 0 };
             queue.blocked_allowance -= u64::from(is_blocked);
             queue.unsent_nonce = nonce + 1;

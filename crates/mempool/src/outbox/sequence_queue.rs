@@ -7,6 +7,7 @@ use foldhash::HashMap;
 use mesa_types::{Slot, TransactionId, WalletId};
 
 use super::PendingTransaction;
+use super::backlog::BacklogLimit;
 use crate::ENTRIES_PER_PAID_FEE;
 
 /// What the outbox records about the transactions of all wallets.
@@ -75,6 +76,7 @@ pub(super) struct SequenceQueue {
     /// The runnable transactions below this nonce have waited for `backlog_window_count` windows.
     backlog_end_nonce: u64,
     backlog_window_count: u64,
+    pub backlog_limit: BacklogLimit,
 }
 
 impl SequenceQueue {
@@ -94,12 +96,18 @@ impl SequenceQueue {
             is_scheduled: false,
             backlog_end_nonce: 0,
             backlog_window_count: 0,
+            backlog_limit: BacklogLimit::default(),
         }
     }
 
     /// Returns the lowest nonce that is neither confirmed nor pending.
     pub fn get_missing_nonce(&self) -> u64 {
         self.confirmed_nonce + self.runnable.len() as u64
+    }
+
+    /// Counts the runnable transactions that are not in the lane.
+    pub fn count_unsent(&self) -> u64 {
+        self.get_missing_nonce().saturating_sub(self.unsent_nonce.max(self.confirmed_nonce))
     }
 
     /// Returns the pending transaction with the lowest nonce from `nonce`.
@@ -221,6 +229,7 @@ impl SequenceQueue {
 
     /// Raises the confirmed nonce to `nonce`.
     pub fn advance_nonce(&mut self, nonce: u64, slot: Slot, totals: &mut Totals) {
+        self.backlog_limit.record_consumed(nonce - self.confirmed_nonce);
         let earned_count = (nonce - self.confirmed_nonce).saturating_mul(ENTRIES_PER_PAID_FEE.into());
         self.blocked_allowance = self.blocked_allowance.saturating_add(earned_count);
         while let Some(transaction) =

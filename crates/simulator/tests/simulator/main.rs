@@ -10,6 +10,7 @@ mod incidents;
 mod known_delays;
 mod model;
 mod overlay;
+mod overload;
 mod peer_status;
 mod performance;
 mod predictions;

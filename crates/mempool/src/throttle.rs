@@ -1,0 +1,290 @@
+//! Derives a block's cost target from the rate at which a quorum executes (`docs/lanes.md`, "Saturation").
+//!
+//! The signal is a block's **delay** from its certificate to its confirmation, and the **baseline** is the recent minimum
+//! of that. While the delay exceeds the baseline by two slots, the executors have a backlog, so the rate of confirmations
+//! is their **capacity**. Every validator derives the target from its own observations, whether or not it leads.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use mesa_types::{Block, BlockId, PayloadBuilder, Slot, Transaction};
+
+use crate::pool::RECENT_BLOCK_COUNT;
+
+/// The delay above the baseline, in slots, from which the executors have a backlog.
+const MAX_QUEUED_SLOTS: u32 = 2;
+/// The leader's site alone moves the delay by as much, so our own executors must be busy for this fraction of the time.
+const BUSY_UTILIZATION: f64 = 0.75;
+/// They need not be from this delay on. They may be faster than the quorum's.
+const MAX_FOREIGN_QUEUED_SLOTS: u32 = 6;
+/// That many consecutive blocks prove a backlog.
+const BACKLOG_BLOCK_COUNT: usize = 4;
+/// Each block removes this fraction of the excess over that delay.
+const DRAIN_GAIN: f64 = 0.25;
+/// Without a backlog, the capacity is at least the rate of [`RATE_BLOCK_COUNT`] confirmations times this, plus the fraction of
+/// the time in which our executors were idle.
+const MIN_RATE_GAIN: f64 = 1.1;
+const RATE_BLOCK_COUNT: usize = 12;
+/// It also doubles in about 180 blocks, so that it still holds for the next burst.
+const IDLE_GROWTH: f64 = 1.0 / 256.0;
+/// The target is halved for [`PROBE_SLOTS`] in each of these periods, so that a standing queue never enters the baseline.
+const PROBE_PERIOD_SLOTS: u64 = 64;
+const PROBE_SLOTS: u64 = 6;
+/// The target keeps our own executors busy for at least this fraction of the time. No other validator affects that.
+const MIN_UTILIZATION: f64 = 0.5;
+/// Nor is it ever below the configured one divided by this.
+const MIN_TARGET_DIVISOR: u64 = 32;
+/// A late block takes the targets of up to this many slots.
+const MAX_BLOCK_SLOTS: f64 = 2.0;
+/// The same for the floor, which must also hold per second while the blocks are rare.
+const MAX_FLOOR_SLOTS: f64 = 16.0;
+/// The utilization covers about this many confirmations.
+const UTILIZATION_BLOCK_COUNT: f64 = 32.0;
+/// The entries from which a block's cost is estimated.
+const SAMPLED_ENTRY_COUNT: usize = 64;
+/// Rule P1 allows as many unconfirmed blocks.
+const MAX_UNCONFIRMED_BLOCKS: usize = 256;
+
+/// The state of consensus from `time` on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ChainProgress {
+    /// On a monotonic clock with any origin.
+    pub time: Duration,
+    /// The slot of the highest certificate.
+    pub certified_slot: Slot,
+    /// The highest slot that a quorum has confirmed, even if this validator has not executed it.
+    pub confirmed_slot: Slot,
+    /// Whether this validator's executors have a block.
+    pub is_executing: bool,
+    /// The length of a slot under rule P5.
+    pub block_interval: Duration,
+}
+
+struct UnconfirmedBlock {
+    id: BlockId,
+    slot: Slot,
+    cost: f64,
+    certificate_time: Option<Duration>,
+    /// The part of `cost` that [`Usage::executed_cost`] does not have yet.
+    unexecuted_cost: f64,
+}
+
+struct ConfirmedBlock {
+    time: Duration,
+    cost: f64,
+    delay: Duration,
+    /// [`Throttle::busy_time`] at `time`.
+    busy_time: Duration,
+}
+
+/// Decaying sums over the recent confirmations.
+#[derive(Default)]
+struct Usage {
+    cost: f64,
+    byte_count: f64,
+    /// What our executors have run, at the latest by its confirmation, and how long that took.
+    executed_cost: f64,
+    busy_seconds: f64,
+}
+
+pub(crate) struct Throttle {
+    /// The configured cost target.
+    max_target: u64,
+    progress: ChainProgress,
+    unconfirmed: VecDeque<UnconfirmedBlock>,
+    /// The last [`RATE_BLOCK_COUNT`] confirmations, newest first.
+    confirmed: VecDeque<ConfirmedBlock>,
+    /// The lowest delay in the current probe period, and in the one before.
+    min_delays: [Option<Duration>; 2],
+    /// The total time in which our executors had a block.
+    busy_time: Duration,
+    usage: Usage,
+    /// In cost per second. It is `None` unless it is known to be below the configured target.
+    capacity: Option<f64>,
+    /// The targets of the last [`RECENT_BLOCK_COUNT`] blocks.
+    recent_targets: VecDeque<u64>,
+}
+
+/// Estimates the sum of the cost bounds from evenly spaced entries. An entry that cannot be decoded has its length.
+fn estimate_cost(block: &Block) -> f64 {
+    let indexes = (0..block.get_entry_count()).step_by(block.get_entry_count() / SAMPLED_ENTRY_COUNT + 1);
+    let (mut cost, mut byte_count) = (0, 0);
+    for entry in indexes.filter_map(|index| block.iter_entries_from(index).next()) {
+        cost += Transaction::decode(entry)
+            .map_or(entry.len() as u64, |transaction| transaction.compute_cost_bound());
+        byte_count += entry.len() + PayloadBuilder::FRAME_OVERHEAD_BYTES;
+    }
+    cost as f64 * block.get_payload().len() as f64 / byte_count.max(1) as f64
+}
+
+impl Throttle {
+    pub fn new(max_target: u64) -> Self {
+        let (progress, unconfirmed, confirmed, min_delays, busy_time, usage, capacity, recent_targets) =
+            Default::default();
+        Self {
+            max_target,
+            progress,
+            unconfirmed,
+            confirmed,
+            min_delays,
+            busy_time,
+            usage,
+            capacity,
+            recent_targets,
+        }
+    }
+
+    /// Follows `chain`, which ends at the tip.
+    pub fn follow_chain(&mut self, chain: &VecDeque<Block>) {
+        let is_abandoned = |last: &mut UnconfirmedBlock| {
+            last.certificate_time.is_none() && !chain.iter().rev().any(|block| block.get_id() == last.id)
+        };
+        while self.unconfirmed.pop_back_if(is_abandoned).is_some() {}
+        let last_slot = self.unconfirmed.back().map_or(self.progress.confirmed_slot, |last| last.slot);
+        for block in chain.iter().filter(|block| block.get_header().slot > last_slot) {
+            let (id, slot, cost) = (block.get_id(), block.get_header().slot, estimate_cost(block));
+            self.recent_targets.truncate(RECENT_BLOCK_COUNT - 1);
+            self.recent_targets
+                .push_front(self.compute_target(slot, Duration::ZERO).unwrap_or(self.max_target));
+            self.usage.byte_count += block.get_payload().len() as f64;
+            self.usage.cost += cost;
+            let certificate_time = (slot <= self.progress.certified_slot).then_some(self.progress.time);
+            self.unconfirmed.push_back(UnconfirmedBlock {
+                id,
+                slot,
+                cost,
+                certificate_time,
+                unexecuted_cost: cost,
+            });
+        }
+        self.unconfirmed.drain(..self.unconfirmed.len().saturating_sub(MAX_UNCONFIRMED_BLOCKS));
+    }
+
+    pub fn handle_progress(&mut self, progress: ChainProgress) {
+        let (previous, time) = (std::mem::replace(&mut self.progress, progress), progress.time);
+        if previous.is_executing {
+            self.busy_time += time.saturating_sub(previous.time);
+            self.usage.busy_seconds += time.saturating_sub(previous.time).as_secs_f64();
+        }
+        for block in &mut self.unconfirmed {
+            if block.slot <= progress.confirmed_slot || (previous.is_executing && !progress.is_executing) {
+                self.usage.executed_cost += std::mem::take(&mut block.unexecuted_cost);
+            }
+        }
+        if progress.confirmed_slot.0 / PROBE_PERIOD_SLOTS > previous.confirmed_slot.0 / PROBE_PERIOD_SLOTS {
+            self.min_delays = [None, self.min_delays[0].or(self.min_delays[1])];
+        }
+        for block in self.unconfirmed.iter_mut().take_while(|block| block.slot <= progress.certified_slot) {
+            block.certificate_time.get_or_insert(time);
+        }
+        while let Some(block) = self.unconfirmed.pop_front_if(|block| block.slot <= progress.confirmed_slot) {
+            let delay = time.saturating_sub(block.certificate_time.unwrap_or(time));
+            self.record_confirmation(ConfirmedBlock {
+                time,
+                cost: block.cost,
+                delay,
+                busy_time: self.busy_time,
+            });
+        }
+    }
+
+    fn get_baseline(&self) -> Option<Duration> {
+        self.min_delays.into_iter().flatten().min()
+    }
+
+    fn record_confirmation(&mut self, block: ConfirmedBlock) {
+        let interval = self.progress.block_interval;
+        // After a pause of this process, certificates and confirmations arrive together, so their delays are too short.
+        if let Some(previous) =
+            self.confirmed.front().filter(|previous| block.time >= previous.time + interval / 2)
+        {
+            let delay = block.delay.max(previous.delay);
+            self.min_delays[0] = Some(self.min_delays[0].map_or(delay, |min_delay| min_delay.min(delay)));
+        }
+        self.confirmed.truncate(RATE_BLOCK_COUNT - 1);
+        self.confirmed.push_front(block);
+        let Usage { cost, byte_count, executed_cost, busy_seconds } = &mut self.usage;
+        [cost, byte_count, executed_cost, busy_seconds]
+            .into_iter()
+            .for_each(|sum| *sum -= *sum / UTILIZATION_BLOCK_COUNT);
+        if let Some(baseline) = self.get_baseline() {
+            let max_capacity = self.max_target as f64 / interval.as_secs_f64();
+            self.capacity = self.estimate_capacity(baseline).filter(|capacity| *capacity < max_capacity);
+        }
+    }
+
+    /// Returns the cost per second of the last `block_count` confirmations, and the fraction of that time in which our own
+    /// executors were busy. Confirmations that arrived almost together have no result.
+    fn measure_rate(&self, block_count: usize) -> Option<(f64, f64)> {
+        let (newest, oldest) = (self.confirmed.front()?, self.confirmed.get(block_count - 1)?);
+        let duration = newest.time - oldest.time;
+        let cost: f64 = self.confirmed.range(..block_count - 1).map(|block| block.cost).sum();
+        (duration >= self.progress.block_interval * block_count as u32 / 2).then(|| {
+            (cost / duration.as_secs_f64(), (newest.busy_time - oldest.busy_time).div_duration_f64(duration))
+        })
+    }
+
+    /// Returns the rate of the last confirmations, if each had a delay over `max_delay` and our utilization was at least
+    /// `min_utilization`.
+    fn measure_backlog_rate(&self, max_delay: Duration, min_utilization: f64) -> Option<f64> {
+        let block_count = self.confirmed.iter().take_while(|block| block.delay > max_delay).count();
+        let (rate, utilization) =
+            self.measure_rate(Some(block_count).filter(|count| *count >= BACKLOG_BLOCK_COUNT)?)?;
+        (utilization >= min_utilization).then_some(rate)
+    }
+
+    fn estimate_capacity(&self, baseline: Duration) -> Option<f64> {
+        let interval = self.progress.block_interval;
+        if let Some(rate) = self
+            .measure_backlog_rate(baseline + interval * MAX_QUEUED_SLOTS, BUSY_UTILIZATION)
+            .or_else(|| self.measure_backlog_rate(baseline + interval * MAX_FOREIGN_QUEUED_SLOTS, 0.0))
+        {
+            return Some(rate.max(self.compute_floor() / interval.as_secs_f64()));
+        }
+        let proven_capacity = (self.measure_rate(RATE_BLOCK_COUNT))
+            .map_or(0.0, |(rate, utilization)| rate * (MIN_RATE_GAIN + 1.0 - utilization));
+        Some(proven_capacity.max(self.capacity? * (1.0 + IDLE_GROWTH)))
+    }
+
+    /// Returns the lowest target.
+    fn compute_floor(&self) -> f64 {
+        let Usage { executed_cost, busy_seconds, .. } = self.usage;
+        let interval = self.progress.block_interval.as_secs_f64();
+        let own_target = executed_cost * MIN_UTILIZATION * interval / busy_seconds.max(interval);
+        own_target.max((self.max_target / MIN_TARGET_DIVISOR) as f64)
+    }
+
+    /// Returns the target of a child of the tip in `slot`, `elapsed` after it, or `None` if the configured one applies.
+    pub fn compute_target(&self, slot: Slot, elapsed: Duration) -> Option<u64> {
+        let (capacity, baseline, interval) =
+            (self.capacity?, self.get_baseline()?, self.progress.block_interval);
+        let uncertified_count =
+            self.unconfirmed.iter().filter(|block| block.certificate_time.is_none()).count();
+        let allowed_time = baseline + interval * (MAX_QUEUED_SLOTS + uncertified_count as u32);
+        let unconfirmed_cost: f64 = self.unconfirmed.iter().map(|block| block.cost).sum();
+        let excess_cost = (unconfirmed_cost - capacity * allowed_time.as_secs_f64()).max(0.0);
+        let has_queue = (self.confirmed.iter().take(BACKLOG_BLOCK_COUNT))
+            .all(|block| block.delay > baseline + interval / 2);
+        let probe_factor = if has_queue && slot.0 % PROBE_PERIOD_SLOTS < PROBE_SLOTS { 0.5 } else { 1.0 };
+        let target = probe_factor * capacity * interval.as_secs_f64() - DRAIN_GAIN * excess_cost;
+        let slot_count = elapsed.div_duration_f64(interval).max(1.0);
+        let floor = self.compute_floor() * slot_count.min(MAX_FLOOR_SLOTS);
+        Some(floor.max(target * slot_count.min(MAX_BLOCK_SLOTS)) as u64)
+    }
+
+    /// Returns the mean target of the recent blocks, and the length of a block that has it, while it is limited.
+    pub fn get_mean_target(&self) -> Option<(u64, usize)> {
+        self.capacity?;
+        let target = self.recent_targets.iter().sum::<u64>().checked_div(self.recent_targets.len() as u64)?;
+        let bytes_per_cost = (self.usage.byte_count + 1.0) / (self.usage.cost + 2.0);
+        Some((target.min(self.max_target), (target as f64 * bytes_per_cost) as usize))
+    }
+
+    /// Returns a target that a correct leader's recent ones exceed, although its observations differ from ours.
+    pub fn estimate_min_target(&self) -> u64 {
+        match self.recent_targets.iter().min().filter(|target| **target < self.max_target) {
+            Some(target) => (target / 2).max(self.max_target / MIN_TARGET_DIVISOR),
+            None => self.max_target,
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Wallets that offer more than the executors can run, beside the scenario's own load.
+
+use std::ops::Range;
+
+use mesa_mempool::{QueuePosition, SenderState};
+
+use crate::clients::build_transaction;
+use crate::{Simulation, Violation, from_millis};
+
+/// The scenario's own clients have the lower ones.
+const WALLETS: Range<usize> = 8..64;
+
+/// Open-loop clients that are the heaviest of their origins, so admission takes from them first.
+pub struct FloodingClients {
+    /// By wallet.
+    next_nonces: Vec<u64>,
+    offered_count: usize,
+}
+
+/// What happened during one call of [`FloodingClients::submit_load`].
+#[derive(Clone, Copy, Debug)]
+pub struct FloodReport {
+    /// Their transactions that process 0 confirmed.
+    pub confirmed_count: u64,
+    /// Those that admission did not take. They are not offered again.
+    pub refused_count: u64,
+    /// The lowest cost target of process 0.
+    pub min_cost_target: u64,
+}
+
+impl Default for FloodingClients {
+    fn default() -> Self {
+        Self { next_nonces: vec![0; WALLETS.end], offered_count: 0 }
+    }
+}
+
+impl FloodingClients {
+    /// Offers `count_per_ms` transactions in each of `duration_ms` milliseconds, divided among the running `origins`.
+    pub fn submit_load(
+        &mut self,
+        simulation: &mut Simulation,
+        origins: Range<usize>,
+        count_per_ms: usize,
+        duration_ms: u64,
+    ) -> Result<FloodReport, Violation> {
+        let count_confirmed = |simulation: &mut Simulation| -> u64 {
+            simulation.get_running(0).store.confirmed.nonces[WALLETS].iter().sum()
+        };
+        let (initial_count, mut refused_count, mut min_cost_target) =
+            (count_confirmed(simulation), 0, u64::MAX);
+        for _ in 0..duration_ms {
+            for index in self.offered_count..self.offered_count + count_per_ms {
+                let wallet = WALLETS.start + index % WALLETS.len();
+                let running = simulation.get_running(origins.start + wallet % origins.len());
+                let sender =
+                    SenderState { nonce: running.store.confirmed.nonces[wallet], fee_funds: u64::MAX };
+                let transaction = build_transaction(wallet, self.next_nonces[wallet]);
+                let mut outbox = running.mempool.get_outbox().lock();
+                let is_admitted = !outbox.is_congested()
+                    && outbox.find_position(&transaction.envelope) != QueuePosition::BehindBacklog
+                    && outbox.insert(transaction, sender).is_ok();
+                self.next_nonces[wallet] += u64::from(is_admitted);
+                refused_count += u64::from(!is_admitted);
+            }
+            self.offered_count += count_per_ms;
+            for origin in origins.clone() {
+                let frozen_until = simulation.get_running(origin).frozen_until;
+                if frozen_until <= simulation.now {
+                    simulation.advance_process(origin)?;
+                }
+            }
+            simulation.run_for(from_millis(1))?;
+            min_cost_target = min_cost_target.min(simulation.get_running(0).mempool.get_cost_target());
+        }
+        Ok(FloodReport {
+            confirmed_count: count_confirmed(simulation) - initial_count,
+            refused_count,
+            min_cost_target,
+        })
+    }
+}
