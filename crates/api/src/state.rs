@@ -59,6 +59,9 @@ define_objects! {
         /// Present if the wallet has guardians.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub policy: Option<PolicyInfo>,
+        /// Whether a private node has replaced the nonces, `isTradeKeyGranted` and `policy` with those of a new wallet.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub is_hidden: bool,
     }
 
     /// The wallets of which `threshold` can replace a wallet's key.

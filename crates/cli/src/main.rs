@@ -5,6 +5,7 @@ mod commands;
 mod network_arguments;
 mod output;
 mod payout;
+mod tls_arguments;
 mod wallet;
 
 use std::process::ExitCode;
@@ -35,6 +36,8 @@ struct CommandLine {
     /// A further key file with which to read on private nodes, such as a guardian's or a participant's.
     #[arg(long, global = true, env = "MESA_ACCESS_KEY", value_name = "FILE")]
     access_key: Option<std::path::PathBuf>,
+    #[command(flatten)]
+    tls: tls_arguments::ClientTlsArguments,
     #[command(subcommand)]
     command: Command,
 }
@@ -167,12 +170,13 @@ fn run_command(command: Command, output: OutputFormat) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
-    let CommandLine { output, access_key, command } = CommandLine::parse();
+    let CommandLine { output, access_key, tls, command } = CommandLine::parse();
     match access_key
         .as_deref()
         .map(wallet::keys::read_access_key)
         .transpose()
-        .and_then(|_| run_command(command, output))
+        .and_then(|_| Ok(tls.apply_to_process()?))
+        .and_then(|()| run_command(command, output))
     {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

@@ -108,11 +108,10 @@ fn the_alerts_the_dashboard_and_the_manual_match_the_exported_metrics() {
 
 #[test]
 fn the_manual_lists_every_configuration_key() {
-    let mut network = build_network(1);
-    // A table of defaults is not written.
-    network.tuning.rpc.max_connections += 1;
-    let cluster = LocalCluster::create(PROGRAM, network).unwrap();
-    let mut tables = vec![serde_json::to_value(cluster.get_config(0)).unwrap()];
+    let cluster = LocalCluster::create(PROGRAM, build_network(1)).unwrap();
+    // A configuration omits the defaults of these two tables.
+    let config = cluster.get_config(0);
+    let mut tables = vec![serde_json::json!({"config": config, "rpc": config.tuning.rpc, "tls": config.tls})];
     while let Some(table) = tables.pop() {
         for (key, value) in table.as_object().unwrap() {
             if value.is_object() {

@@ -25,7 +25,7 @@ use crate::socket::{CONNECT_TIMEOUT, NodeUrl};
 use crate::{Client, ClientError, Connection, Signer};
 
 /// A socket presents the keys of the process and those of its client.
-const MAX_KEYRING_KEYS: usize = MAX_CONNECTION_TOKENS / 2;
+pub(crate) const MAX_KEYRING_KEYS: usize = MAX_CONNECTION_TOKENS / 2;
 /// A longer response is not the error `unauthorized`.
 const MAX_REFUSAL_BYTES: usize = 512;
 /// The attempts of one request. New tokens can expire too, if the node or this process is paused, so the refusal of the

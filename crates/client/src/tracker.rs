@@ -11,7 +11,7 @@ use std::borrow::Cow;
 use mesa_api::{Commitment, Context, ErrorCode, ReadOptions, Response};
 use mesa_types::Envelope;
 
-pub(crate) use self::lookup::{CONCURRENT_PROOFS, build_key};
+pub(crate) use self::lookup::CONCURRENT_PROOFS;
 pub(crate) use self::submission::Gap;
 use self::submission::{Entry, Submission};
 use crate::{Client, ClientError, Outcome, Resolution, SignedTransaction, Wallet};

@@ -7,6 +7,7 @@ use mesa_types::sequence::TradeSequence;
 use mesa_types::state::{Policy, PolicyProof, StateCommitment, Wallet};
 use mesa_types::{AccountId, AssetId, Hash, PublicKey, WalletId};
 
+use crate::access::MAX_KEYRING_KEYS;
 use crate::proof::{find_account, require_condition};
 use crate::{Client, ClientError, Connection};
 
@@ -26,6 +27,23 @@ fn verify_policy_proof(proof: PolicyProofInfo, index: u32, commitment: &StateCom
     PolicyProof { policy, path, policy_count, markets_root }
         .verify_inclusion(index, commitment)
         .then_some(policy)
+}
+
+/// Fails unless a given `key` is the `main_key` or the `trade_key` of `wallet`.
+fn check_signing_key(
+    wallet: WalletId,
+    key: Option<PublicKey>,
+    main_key: PublicKey,
+    trade_key: Option<PublicKey>,
+) -> Result<(), RpcError> {
+    let Some(key) = key.filter(|key| *key != main_key && Some(*key) != trade_key) else { return Ok(()) };
+    Err(RpcError::from_values(
+        ErrorCode::UnauthorizedKey,
+        &format!("the key for wallet {wallet}"),
+        key,
+        "",
+        main_key,
+    ))
 }
 
 impl Client {
@@ -52,14 +70,28 @@ impl Client {
         Ok(info)
     }
 
-    /// Returns the key and the trade key of `wallet` in a proven state, which need not be recent.
+    /// Returns the key and the trade key of `wallet` in a proven state, which need not be recent. If a private node
+    /// withholds that proof, other nodes confirm them.
     pub async fn get_verified_keys(
         &self,
         wallet: WalletId,
     ) -> Result<(PublicKey, Option<PublicKey>), ClientError> {
-        let (state, _) =
-            self.retry_verified_call(|connection| self.read_proven_keys(connection, wallet)).await?;
-        Ok((state.value.key, state.value.trade_key))
+        let get_keys = |state: &Response<WalletInfo>| (state.value.key, state.value.trade_key);
+        let read_keys = |connection: Connection| async move {
+            match self.read_proven_keys(connection.clone(), wallet).await {
+                Err(error) if self.is_withheld(&error) => {}
+                result => return result.map(|(state, _)| get_keys(&state)),
+            }
+            let state = &self.read_checked(connection, &GetWallet { wallet }, ReadOptions::CONFIRMED).await?;
+            let confirm_keys = |connection| async move {
+                let options = ReadOptions::CONFIRMED.with_min_slot(state.context.slot);
+                Ok(get_keys(&self.read_checked(connection, &GetWallet { wallet }, options).await?)
+                    == get_keys(state))
+            };
+            let subject = format!("the keys of wallet {wallet}");
+            Box::pin(self.confirm_answer(&subject, confirm_keys)).await.map(|()| get_keys(state))
+        };
+        self.retry_verified_call(read_keys).await
     }
 
     /// Returns `wallet` with proven keys, nonces and fee account, and fails unless a given `key` is its key or its trade key.
@@ -71,6 +103,14 @@ impl Client {
         let read_wallet = |connection: Connection| async move {
             let state =
                 self.read_checked(connection.clone(), &GetWallet { wallet }, ReadOptions::CONFIRMED).await?;
+            if state.value.is_hidden {
+                check_signing_key(wallet, key, state.value.key, state.value.trade_key)?;
+                let message = format!(
+                    "this node is private, and hides the nonces of wallet {wallet}; add its key, its trade key or a \
+                     guardian's key to the client, which holds up to {MAX_KEYRING_KEYS} access keys"
+                );
+                return Err(RpcError::new(ErrorCode::Forbidden, message).into());
+            }
             let account = find_account(&state.value, AssetId::FEE)?.id;
             let options = ReadOptions::CONFIRMED.with_min_slot(state.context.slot);
             let (proven, _) = Box::pin(try_join(
@@ -80,12 +120,7 @@ impl Client {
             .await?;
             let ProvenWallet { record, trade_sequence, .. } = proven.value;
             let trade_key = (record.trade_key != PublicKey::ZERO).then_some(record.trade_key);
-            if let Some(key) = key.filter(|key| *key != record.key && Some(*key) != trade_key) {
-                let subject = format!("the key for wallet {wallet}");
-                return Err(
-                    RpcError::from_values(ErrorCode::UnauthorizedKey, &subject, key, "", record.key).into()
-                );
-            }
+            check_signing_key(wallet, key, record.key, trade_key)?;
             let sequence = trade_sequence.unwrap_or(TradeSequence::new(wallet));
             Ok(WalletInfo {
                 key: record.key,
@@ -93,6 +128,7 @@ impl Client {
                 is_trade_key_granted: sequence.is_granted(),
                 nonce: record.nonce,
                 trade_nonce: sequence.nonce,
+                is_hidden: false,
                 ..state.value
             })
         };
@@ -112,6 +148,10 @@ impl Client {
         let state =
             self.read_checked(connection.clone(), &GetWallet { wallet }, ReadOptions::CONFIRMED).await?;
         let (info, options) = (&state.value, ReadOptions::CONFIRMED.with_min_slot(state.context.slot));
+        if info.is_hidden {
+            let message = format!("this node is private, and hides the guardians of wallet {wallet}");
+            return Err(RpcError::new(ErrorCode::Forbidden, message).into());
+        }
         let error = || ClientError::InvalidResponse(format!("wallet {wallet} has no account"));
         let account = info.accounts.first().ok_or_else(error)?.id;
         let ProvenWallet { record, policy, .. } =

@@ -12,8 +12,7 @@ use futures_util::FutureExt;
 use futures_util::future::{try_join, try_join_all};
 use mesa_api::limits::MAX_PAGE_ITEMS;
 use mesa_api::methods::{
-    GetBalance, GetBalances, GetBalancesAtHeight, GetBlock, GetHeaders, GetStateProof, GetTransaction,
-    GetTransactionStatuses, Submit,
+    GetBalance, GetBalances, GetBalancesAtHeight, GetBlock, GetHeaders, GetStateProof, GetTransaction, Submit,
 };
 use mesa_api::{
     AccountInfo, Context, ErrorCode, ReadOptions, Receipt, Response, RpcError, StateProofInfo,
@@ -25,7 +24,6 @@ use tokio::sync::SetOnce;
 
 use crate::checks::require;
 use crate::proof::decode_state_commitment;
-use crate::tracker::build_key;
 use crate::{Client, ClientError, Connection, SignedTransaction};
 
 const CONCURRENT_LOOKUPS: usize = 64;
@@ -85,7 +83,7 @@ impl Client {
     }
 
     /// Like [`Self::confirm_by_stake`]. After a contradiction, the caller continues with the answer of the next node.
-    async fn confirm_answer<F: Future<Output = Result<bool, ClientError>>>(
+    pub(crate) async fn confirm_answer<F: Future<Output = Result<bool, ClientError>>>(
         &self,
         subject: &str,
         confirm: impl Fn(Connection) -> F,
@@ -211,17 +209,18 @@ impl Client {
     /// Fails unless validators with over 1/3 of the stake, or a trusted node, say that `transaction` is superseded or
     /// has expired. A private node shows the transaction that took its nonce only to the parties of that one.
     pub async fn confirm_unexecuted(&self, transaction: &SignedTransaction) -> Result<(), ClientError> {
-        let (id, method) =
-            (transaction.id, &GetTransactionStatuses { transactions: vec![build_key(transaction)] });
+        let (id, transactions) = (transaction.id, &[transaction]);
         let is_unexecuted = |statuses: &[TransactionStatus]| {
             matches!(statuses, [TransactionStatus::Superseded | TransactionStatus::Expired])
         };
         self.retry_verified_call(|connection| async move {
             let Response { context, value } =
-                self.read_checked(connection, method, ReadOptions::CONFIRMED).await?;
+                self.read_statuses(&connection, transactions, ReadOptions::CONFIRMED).await?;
             require!(is_unexecuted(&value), "transaction {id} has executed or can still execute");
             let confirm_status = |connection| async move {
-                Ok(is_unexecuted(&self.read_checked(connection, method, build_options(context)).await?.value))
+                Ok(is_unexecuted(
+                    &self.read_statuses(&connection, transactions, build_options(context)).await?.value,
+                ))
             };
             self.confirm_answer(&format!("the status of transaction {id}"), confirm_status).await
         })

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
+use mesa_node::tls::TlsConfig;
 use mesa_node::{NodeSettings, Tuning};
 use mesa_types::{Genesis, Hash, ValidatorId};
 use serde::{Deserialize, Serialize};
@@ -59,6 +60,9 @@ pub struct GatewayConfig {
     /// Results that the operator knows to be on the chain. Their ancestors are stored even if no later block links to them.
     #[serde(default)]
     pub trusted_results: Vec<mesa_sync::TrustedResult>,
+    /// The certificates of `rpc_listen`, and of calls to other nodes.
+    #[serde(default, skip_serializing_if = "TlsConfig::is_empty")]
+    pub tls: TlsConfig,
     /// A validator's tuning. The keys about lanes and peers have no effect.
     #[serde(default)]
     pub tuning: Tuning,
@@ -80,6 +84,7 @@ impl GatewayConfig {
         // A successor's configuration copies it to another directory.
         config.block_directory =
             config.block_directory.map(|path| std::path::absolute(directory.join(path))).transpose()?;
+        config.tls.resolve_paths(directory);
         config.tuning.history_store.iter_mut().for_each(|options| options.resolve_location(directory));
         Ok(config)
     }

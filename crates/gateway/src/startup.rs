@@ -24,6 +24,7 @@ use mesa_sync::ReceiptCheck;
 use mesa_types::{BlockHeader, BlockResult};
 use tokio::net::TcpListener;
 use tokio::runtime::{Handle, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Semaphore;
 
 use crate::block_log::{ArchiveLog, open_log, read_blocks};
@@ -46,13 +47,15 @@ use crate::{GatewayConfig, Role};
 /// A feed connection without a message for this long is opened again.
 const FEED_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Runs a gateway or an archive in this process. It returns only with a fatal error or [`mesa_node::RestartRequired`].
+/// Runs a gateway or an archive in this process. It returns with a fatal error, with [`mesa_node::RestartRequired`], or
+/// when a gateway has drained its calls after SIGTERM.
 pub fn run_gateway(config: &GatewayConfig) -> anyhow::Result<()> {
     run_until_failure(config).map_err(restart_if_out_of_space)
 }
 
 fn run_until_failure(config: &GatewayConfig) -> anyhow::Result<()> {
     install_panic_hook();
+    let tls = config.tls.load_files(config.rpc_listen, &config.tuning.rpc)?;
     let core_count = config.tuning.get_core_count();
     start_worker_pool(core_count)?;
     let genesis = read_genesis(&config.genesis_file)?;
@@ -113,6 +116,10 @@ fn run_until_failure(config: &GatewayConfig) -> anyhow::Result<()> {
     let runtime = build_runtime("rpc", core_count)?;
     let listener = bind_listener(&runtime, "rpc_listen", config.rpc_listen)?;
     startup.start_monitoring(&node, &server, &served_check, &runtime)?;
+    tls.into_iter().for_each(|tls| server.set_tls(tls));
+    if startup.is_gateway() {
+        drain_on_sigterm(&runtime, server.clone(), supervisor.clone())?;
+    }
     let (serve_clients, handle) = (server.clone().serve_connections(listener), runtime.handle().clone());
     startup.freshness.start_polling(chain_id, &config.validator_addresses, &store, upstream_handle);
 
@@ -148,7 +155,32 @@ fn run_until_failure(config: &GatewayConfig) -> anyhow::Result<()> {
     let error = fatal_errors.recv()?;
     // The caller exits the process; joining threads that may wait for the failed one would block that.
     std::mem::forget((runtime, upstream_runtime, directory));
-    Err(error)
+    if error.is::<Stopped>() { Ok(()) } else { Err(error) }
+}
+
+/// The regular end of a gateway.
+#[derive(Debug)]
+struct Stopped;
+
+impl std::fmt::Display for Stopped {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("the gateway has received SIGTERM")
+    }
+}
+
+impl std::error::Error for Stopped {}
+
+/// Ends the process with [`Stopped`] once SIGTERM has arrived and `server` has answered its calls.
+fn drain_on_sigterm(runtime: &Runtime, server: RpcServer, supervisor: Supervisor) -> std::io::Result<()> {
+    let mut terminations = runtime.block_on(async { signal(SignalKind::terminate()) })?;
+    runtime.spawn(async move {
+        terminations.recv().await;
+        tracing::info!("received SIGTERM, so the health checks fail and the calls drain");
+        let open_connection_count = server.drain_connections().await;
+        tracing::info!(open_connection_count, "stopped");
+        supervisor.report_fatal_error(Stopped.into());
+    });
+    Ok(())
 }
 
 fn build_runtime(thread_name: &str, thread_count: usize) -> std::io::Result<Runtime> {

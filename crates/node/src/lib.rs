@@ -17,6 +17,7 @@ pub mod served_check;
 mod settings;
 pub mod store;
 pub mod threads;
+pub mod tls;
 pub mod trusted_set;
 mod tuning;
 mod verification;

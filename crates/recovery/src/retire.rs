@@ -398,7 +398,13 @@ fn write_config(
     };
     let directory = directory.canonicalize()?;
     let validator_directory = directory.join(format!("validator-{id}"));
+    let mut tls = config.tls.clone();
+    for path in tls.iter_paths() {
+        // A renewal may replace a symbolic link, so it stays unresolved.
+        *path = std::path::absolute(&path)?;
+    }
     let config = Config {
+        tls,
         genesis_file: directory.join(GENESIS_FILE),
         genesis_snapshot_file: directory.join(SNAPSHOT_FILE),
         peers_file: directory.join(PEERS_FILE),

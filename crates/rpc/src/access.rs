@@ -1,6 +1,7 @@
 //! What a connection has shown about its identity (`docs/access.md`). [`rules`] decides what it may then see.
 
 pub(crate) mod masked_proof;
+pub(crate) mod nonces;
 pub(crate) mod rules;
 pub(crate) mod token_clock;
 mod viewer;
@@ -128,7 +129,8 @@ impl Backend {
         let tokens =
             tokens.iter().map(|token| TokenClaims::verify_token(token.as_ref(), self.chain_id, times));
         let (tokens, mut keys) = (tokens.collect::<RpcResult<Vec<_>>>()?, HashMap::new());
-        for TokenClaims { key, wallet, challenge, .. } in tokens {
+        for TokenClaims { key, wallet, host, challenge } in tokens {
+            host.map_or(Ok(()), |host| self.check_token_host(&host))?;
             let view = self.store.read_state(ReadLevel::Confirmed);
             let is_participant = self.has_participant(&view, |other| *other == key);
             let wallet = wallet.and_then(|id| view.get_wallet(id));

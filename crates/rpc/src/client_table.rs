@@ -13,8 +13,10 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::RpcConfig;
+use crate::acceptor::AddressPermit;
 use crate::backend::RETRY_AFTER_MS;
 use crate::client::{ClientConnection, Resource, Source, SourceId, Usage};
+use crate::endpoint::Endpoint;
 
 /// In the choice of a connection to evict, one that awaits something counts as idle for at most this long.
 const MAX_IDLE_TIME_WITH_WORK: Duration = Duration::from_secs(1);
@@ -22,6 +24,7 @@ const MAX_IDLE_TIME_WITH_WORK: Duration = Duration::from_secs(1);
 const MAX_ADMISSION_LEAD: Duration = Duration::from_millis(100);
 
 pub(crate) struct ClientTable {
+    pub endpoint: Endpoint,
     pub max_connections: usize,
     pub capacities: [usize; Resource::ALL.len()],
     /// Whether the clients are the validator's own checks.
@@ -40,7 +43,7 @@ pub(crate) struct ClientTable {
 }
 
 /// Keeps a client in its table until its socket is closed.
-pub(crate) struct Registration(pub Arc<ClientConnection>);
+pub(crate) struct Registration(pub Arc<ClientConnection>, pub Option<AddressPermit>);
 
 impl Drop for Registration {
     fn drop(&mut self) {
@@ -50,7 +53,7 @@ impl Drop for Registration {
 }
 
 /// One IPv6 host usually owns a whole /64 prefix.
-fn get_source_address(address: IpAddr) -> IpAddr {
+pub(crate) fn get_source_address(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
         address => address,
@@ -67,6 +70,7 @@ impl ClientTable {
             Resource::ResponseBytes => config.response_memory_bytes,
         });
         Arc::new(Self {
+            endpoint: Endpoint::default(),
             max_connections: config.max_connections,
             capacities,
             is_internal: false,
@@ -92,6 +96,10 @@ impl ClientTable {
     /// Returns the microseconds since the table was built.
     pub fn read_clock(&self) -> u64 {
         self.origin.elapsed().as_micros() as u64
+    }
+
+    pub fn is_trusted_proxy(&self, address: IpAddr) -> bool {
+        self.trusted_proxies.contains(&address.to_canonical())
     }
 
     pub fn count_connections(&self) -> usize {
@@ -154,7 +162,7 @@ impl ClientTable {
         }
         let client = ClientConnection::new(self, source);
         clients.push(client.clone());
-        Registration(client)
+        Registration(client, None)
     }
 
     /// Assigns `client` to `forwarded_address` if `socket_address` is a trusted proxy. Only a client's first call counts.
@@ -165,7 +173,7 @@ impl ClientTable {
         forwarded_address: Option<IpAddr>,
     ) {
         client.client_source.get_or_init(|| match forwarded_address {
-            Some(address) if self.trusted_proxies.contains(&socket_address.to_canonical()) => {
+            Some(address) if self.is_trusted_proxy(socket_address) => {
                 self.find_or_create_source(SourceId::Address(get_source_address(address)))
             }
             _ => client.get_source().clone(),

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use mesa_api::MAX_TOKEN_LIFETIME_SECONDS;
 use mesa_types::PublicKey;
+use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
 
 use crate::Access;
@@ -18,6 +19,9 @@ use crate::Access;
 pub struct RpcConfig {
     /// A further connection replaces the longest idle one of the address that has the most.
     pub max_connections: usize,
+    /// The connections of one IPv4 address or IPv6 /64 that is not in `trusted_proxies`, with unfinished handshakes. As
+    /// many more get HTTP 429, and further ones are closed at once.
+    pub max_address_connections: usize,
     /// The capacity for subscriptions.
     pub max_subscriptions: usize,
     /// The capacity for transactions whose outcome a client awaits.
@@ -42,11 +46,18 @@ pub struct RpcConfig {
     pub trusted_proxies: Vec<IpAddr>,
     /// Whether requests need tokens (`docs/access.md`). A node without a value is private.
     pub access: Option<Access>,
+    /// Permits an `rpc_listen` beyond loopback without TLS.
+    pub allows_plaintext: bool,
+    /// The names and IP addresses for which the node accepts tokens. They replace those of its certificate, or without
+    /// TLS the address of `rpc_listen`.
+    pub host_names: Vec<String>,
+    /// How long a gateway that has received SIGTERM fails its health checks before it refuses calls.
+    pub drain_delay_ms: u64,
     /// The keys, besides the validators', whose tokens may read everything.
     pub participant_keys: Vec<PublicKey>,
     /// The time from a challenge to the expiry of its token.
     pub token_lifetime_seconds: u64,
-    /// The threads that call [`Node::submit`](crate::Node::submit).
+    /// The threads that call [`Node::submit`](crate::Node::submit). As many run TLS handshakes.
     #[serde(skip)]
     pub submission_threads: usize,
     /// The longest wait of a read for a quorum, for `minContextSlot`, for a thread or for a proof's block.
@@ -64,6 +75,7 @@ impl Default for RpcConfig {
     fn default() -> Self {
         Self {
             max_connections: 512,
+            max_address_connections: 128,
             max_subscriptions: 2048,
             max_awaited_transactions: 500_000,
             submission_queue_bytes: 32 << 20,
@@ -75,6 +87,9 @@ impl Default for RpcConfig {
             allowed_origins: Vec::new(),
             trusted_proxies: vec![Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()],
             access: None,
+            allows_plaintext: false,
+            host_names: Vec::new(),
+            drain_delay_ms: 2000,
             participant_keys: Vec::new(),
             token_lifetime_seconds: 3600,
             submission_threads: 2,
@@ -100,6 +115,7 @@ impl RpcConfig {
     pub fn check_values(&self) -> Result<(), String> {
         let limits = [
             ("max_connections", self.max_connections),
+            ("max_address_connections", self.max_address_connections),
             ("max_subscriptions", self.max_subscriptions),
             ("max_awaited_transactions", self.max_awaited_transactions),
             ("submission_queue_bytes", self.submission_queue_bytes),
@@ -115,6 +131,9 @@ impl RpcConfig {
         let (lifetime, max_lifetime) = (self.token_lifetime_seconds, MAX_TOKEN_LIFETIME_SECONDS / 2);
         if !(2..=max_lifetime).contains(&lifetime) {
             return Err(format!("token_lifetime_seconds is {lifetime}, expected 2 to {max_lifetime}"));
+        }
+        if let Some(name) = self.host_names.iter().find(|name| ServerName::try_from(name.as_str()).is_err()) {
+            return Err(format!("host_names has {name:?}, expected a name or an IP address, without a port"));
         }
         let is_valid = |origin: &str| {
             let host = origin.split_once("://").map(|(_, host)| host);

@@ -8,6 +8,7 @@ use futures_util::future::join_all;
 use mesa_api::methods::*;
 use mesa_api::{Commitment, ErrorCode, Response, RpcError};
 
+use crate::access::nonces::NonceRead;
 use crate::access::rules::find_audience;
 use crate::backend::{Backend, RpcResult};
 use crate::client::{ClientConnection, Resource};
@@ -39,7 +40,8 @@ pub(crate) async fn handle_message(
         Err(error) => return Some(Reply::Single(encode_error(error))),
     };
     let cost = message.estimate_cost(text.len()) as usize;
-    let charge = client.try_charge(Resource::RequestBytes, cost);
+    let charge =
+        client.table.endpoint.check_open().and_then(|()| client.try_charge(Resource::RequestBytes, cost));
     // A batch of many short calls is large too.
     let _large_batch = LargeMessage::move_task(client, cost).await;
     let refusal = charge.as_ref().err();
@@ -164,6 +166,25 @@ impl Route<'_> {
 
     async fn read_on_thread<M: ReadSemantics>(&self, read: ReadHandler<M>) -> RpcResult<Bytes> {
         self.run_prepared_read(self.prepare_read::<M>().await?, read).await
+    }
+
+    /// Like [`Self::read_on_thread`], and conceals the nonces of other wallets.
+    async fn read_by_nonce<M: ReadSemantics + NonceRead + Clone>(
+        &self,
+        read: impl FnOnce(&Backend, M, Commitment) -> RpcResult<Response<M::Output>> + Send + 'static,
+    ) -> RpcResult<Bytes> {
+        let ((method, commitment), responder) = (self.prepare_read::<M>().await?, self.responder.clone());
+        let answer = move |backend: &Backend| {
+            let read = || {
+                let result = read(backend, method.clone(), commitment);
+                let output = result.as_ref().ok().map(|response| &response.value);
+                let verdict =
+                    backend.apply_rule(&responder.client, |viewer| viewer.check_nonce_read(&method, output));
+                verdict.map_err(|error| backend.replace_stale_refusal(error)).and(result)
+            };
+            Ok(responder.encode_read::<M>(backend, None, read))
+        };
+        self.backend.run_read(&self.responder.client, answer).await
     }
 
     async fn run_prepared_read<M: ReadSemantics>(
@@ -329,17 +350,16 @@ impl Route<'_> {
             GetOrders::NAME => self.read_on_thread::<GetOrders>(read_state).await,
             GetHolds::NAME => self.read_on_thread::<GetHolds>(read_state).await,
             GetHold::NAME => {
-                let ((method, commitment), responder) = (self.prepare_read().await?, responder.clone());
-                let answer = move |backend: &Backend| {
-                    let read = || lookups::read_hold(backend, &responder.client, method, commitment);
-                    Ok(responder.encode_read::<GetHold>(backend, None, read))
-                };
-                backend.run_read(client, answer).await
+                let client = client.clone();
+                self.read_by_nonce(move |backend, method, commitment| {
+                    lookups::read_hold(backend, &client, method, commitment)
+                })
+                .await
             }
             FindWallets::NAME => self.read_on_thread::<FindWallets>(read_state).await,
             GetFills::NAME => self.read_on_thread::<GetFills>(read_history).await,
-            GetTransactionStatuses::NAME => self.read_on_thread(Backend::read_statuses).await,
-            LookUpTransaction::NAME => self.read_on_thread(Backend::look_up_transaction).await,
+            GetTransactionStatuses::NAME => self.read_by_nonce(Backend::read_statuses).await,
+            LookUpTransaction::NAME => self.read_by_nonce(Backend::look_up_transaction).await,
             GetBalancesAtHeight::NAME => self.read_on_thread::<GetBalancesAtHeight>(read_history).await,
             GetGenesisBalance::NAME => self.read_on_thread::<GetGenesisBalance>(read_history).await,
             GetTransaction::NAME => {
@@ -347,7 +367,7 @@ impl Route<'_> {
                 Box::pin(prepare_lookup(backend, client, method.id, commitment)).await?;
                 self.run_prepared_read((method, commitment), read_history).await
             }
-            GetTransactionByNonce::NAME => self.read_on_thread::<GetTransactionByNonce>(read_history).await,
+            GetTransactionByNonce::NAME => self.read_by_nonce(read_history::<GetTransactionByNonce>).await,
             GetHistory::NAME => self.read_on_thread::<GetHistory>(read_history).await,
             GetPostings::NAME => {
                 let (method, commitment) = self.prepare_read::<GetPostings>().await?;
@@ -371,8 +391,15 @@ impl Route<'_> {
             GetStateProof::NAME => {
                 let (GetStateProof { account }, commitment) = self.prepare_read().await?;
                 let proof = Box::pin(proofs::prove_account(backend, client, account, commitment)).await;
-                let proof =
-                    proof.map(|Response { context, value }| Response { context, value: value.into() });
+                let proof = proof.and_then(|Response { context, mut value }| {
+                    backend.apply_rule(client, |viewer| {
+                        if !viewer.can_see_account(account) {
+                            (value.owner, value.policy, value.trade_sequence) = (None, None, None);
+                        }
+                        Ok(())
+                    })?;
+                    Ok(Response { context, value: value.into() })
+                });
                 Ok(responder.encode_read::<GetStateProof>(backend, None, || proof))
             }
             GetAccountProof::NAME => {

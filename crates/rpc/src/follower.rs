@@ -82,5 +82,6 @@ pub(crate) async fn serve_follower(
         () = wait_for_expiry => {}
         () = backend.node.serve_follower(socket) => {}
         _ = client.eviction.wait() => {}
+        _ = client.table.endpoint.drain_start.wait() => {}
     }
 }

@@ -252,13 +252,15 @@ impl Backend {
         self.build_stale_error(cause).map_or(result, Err)
     }
 
-    /// Runs the access rule for the request `method`. A stale validator may lack the key or the account that permits it.
+    /// Runs the access rule for the request `method`.
     pub fn check_request<M: ReadSemantics>(&self, client: &ClientConnection, method: &M) -> RpcResult<()> {
-        self.apply_rule(client, |viewer| method.check_request(viewer)).map_err(|error| {
-            self.get_staleness()
-                .and_then(|staleness| self.build_stale_error(staleness.cause))
-                .unwrap_or(error)
-        })
+        self.apply_rule(client, |viewer| method.check_request(viewer))
+            .map_err(|error| self.replace_stale_refusal(error))
+    }
+
+    /// A stale validator may lack the key or the account that permits a request, so its `refusal` becomes retryable.
+    pub fn replace_stale_refusal(&self, refusal: RpcError) -> RpcError {
+        self.get_staleness().and_then(|staleness| self.build_stale_error(staleness.cause)).unwrap_or(refusal)
     }
 
     /// Returns the retryable error that replaces an absence, unless the state is final.

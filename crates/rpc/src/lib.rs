@@ -3,6 +3,7 @@
 //! Reads come from the [`ChainStore`](mesa_storage::ChainStore), and everything else from the [`Node`]. The server
 //! keeps no record of a transaction beyond who waits for it: every outcome is read off the confirmed chain.
 
+mod acceptor;
 mod access;
 mod admission;
 mod backend;
@@ -13,6 +14,7 @@ mod config;
 mod cursors;
 mod dispatch;
 mod ended_chain;
+mod endpoint;
 mod fair_queue;
 mod finalized_reads;
 mod follower;
@@ -46,6 +48,7 @@ mod stream;
 mod submission;
 mod subscription;
 mod subscription_table;
+mod tls;
 mod topics;
 mod tracker;
 mod websocket;
@@ -62,3 +65,4 @@ pub use node::{Admission, Node, PendingStatus, Refusal, Unavailable};
 pub use server::{AnswerObserver, RpcServer};
 pub use statistics::{ResourceStatistics, RpcStatistics};
 pub use store_records::StoreRecords;
+pub use tls::{ServerTls, TlsFiles};

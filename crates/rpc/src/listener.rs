@@ -1,4 +1,4 @@
-//! Accepts TCP connections and serves HTTP on them.
+//! Serves HTTP on an established connection.
 
 use std::convert::Infallible;
 use std::net::IpAddr;
@@ -18,28 +18,27 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use mesa_api::limits::MAX_REQUEST_BYTES;
 use mesa_api::{ErrorCode, RpcError};
-use socket2::{SockRef, TcpKeepalive};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpListener;
 
 use crate::RpcConfig;
+use crate::acceptor::Acceptor;
 use crate::backend::{Backend, check_limit};
 use crate::client_table::{ClientTable, Registration};
 use crate::dispatch::handle_message;
 use crate::follower::{check_follower, serve_follower};
-use crate::large_messages::{LargeMessage, count_call, run_connection_task, wait_for_runtime_turn};
+use crate::large_messages::{
+    LargeMessage, count_call, leave_runtime, run_connection_task, wait_for_runtime_turn,
+};
 use crate::origin::check_origin;
 use crate::responder::{Reply, Responder};
 use crate::session::run_session;
 use crate::websocket::accept_websocket;
 
 /// Closes a connection that is idle between HTTP requests, sends a request too slowly, or acknowledges no data.
-const INACTIVITY_TIMEOUT: Duration = Duration::from_secs(30);
-/// The pause after `accept` fails, as it does while the process has no free file descriptor.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
-/// The kernel accepts no write beyond this many unsent bytes. It would otherwise buffer megabytes, and report a slow
-/// reader's progress only after a third of them.
-#[cfg(target_os = "linux")]
-const MAX_UNSENT_BYTES: u32 = 128 << 10;
+pub(crate) const INACTIVITY_TIMEOUT: Duration = Duration::from_secs(30);
+/// The check of a token costs as much as this many calls.
+const TOKEN_CALL_COUNT: usize = 4;
 
 pub(crate) fn build_routes(backend: Arc<Backend>) -> Router {
     let origin_check = axum::middleware::from_fn_with_state(backend.clone(), check_origin);
@@ -47,69 +46,27 @@ pub(crate) fn build_routes(backend: Arc<Backend>) -> Router {
         .route("/", get(upgrade_to_websocket).post(answer_post))
         .layer(axum::middleware::from_fn_with_state(backend.clone(), check_token))
         .layer(origin_check)
+        .route("/health/serving", get(check_serving))
         .with_state(backend)
 }
 
 /// Serves `router` on at most `max_connections` connections, and closes inactive ones.
 pub async fn serve_routes(listener: TcpListener, router: Router, max_connections: usize) {
-    accept_connections(
-        listener,
-        router,
-        &ClientTable::new(&RpcConfig { max_connections, ..RpcConfig::default() }),
-        None,
-    )
-    .await
+    let clients = ClientTable::new(&RpcConfig { max_connections, ..RpcConfig::default() });
+    Acceptor::new(router, clients, None).accept_connections(listener).await
 }
 
-/// `backend` is that of the API, if `router` serves it.
-pub(crate) async fn accept_connections(
-    listener: TcpListener,
-    router: Router,
-    clients: &Arc<ClientTable>,
-    backend: Option<&Arc<Backend>>,
-) -> ! {
-    loop {
-        match listener.accept().await {
-            Ok((socket, address)) => {
-                let registration = clients.register_client(address.ip()).into();
-                tokio::spawn(serve_connection(
-                    socket,
-                    address.ip(),
-                    router.clone(),
-                    registration,
-                    backend.cloned(),
-                ));
-                // An evicted connection closes before the next one is accepted.
-                tokio::task::yield_now().await;
-            }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept an RPC connection");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-            }
-        }
-    }
+async fn check_serving(State(backend): State<Arc<Backend>>) -> StatusCode {
+    if backend.is_serving() { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }
 }
 
-fn configure_socket(socket: &TcpStream) -> std::io::Result<()> {
-    let socket = SockRef::from(socket);
-    socket.set_tcp_nodelay(true)?;
-    #[cfg(target_os = "linux")]
-    socket.set_tcp_user_timeout(Some(INACTIVITY_TIMEOUT))?;
-    #[cfg(target_os = "linux")]
-    socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
-    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(INACTIVITY_TIMEOUT))
-}
-
-async fn serve_connection(
-    socket: TcpStream,
+pub(crate) async fn serve_connection(
+    socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     address: IpAddr,
     router: Router,
     registration: Arc<Registration>,
     backend: Option<Arc<Backend>>,
 ) {
-    if let Err(error) = configure_socket(&socket) {
-        return tracing::debug!(%error, "cannot configure an RPC connection");
-    }
     let (router, client) = (TowerToHyperService::new(router), registration.0.clone());
     let service = service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
         let forwarded_address =
@@ -125,6 +82,15 @@ async fn serve_connection(
         .header_read_timeout(INACTIVITY_TIMEOUT)
         .serve_connection(TokioIo::new(socket), service)
         .with_upgrades();
+    let table = client.table.clone();
+    let connection = async move {
+        let mut connection = std::pin::pin!(connection);
+        tokio::select! {
+            result = &mut connection => return result,
+            _ = table.endpoint.drain_start.wait() => connection.as_mut().graceful_shutdown(),
+        }
+        connection.await
+    };
     let connection = async {
         match &backend {
             Some(backend) => run_connection_task(&backend.message_pool, &client, connection).await,
@@ -144,6 +110,10 @@ async fn check_token(
     request: Request,
     next: Next,
 ) -> Response {
+    if request.headers().contains_key(header::AUTHORIZATION) {
+        (0..TOKEN_CALL_COUNT).for_each(|_| count_call(&registration.0));
+    }
+    leave_runtime(&registration.0).await;
     wait_for_runtime_turn(&registration.0).await;
     let Err(error) = backend.authenticate_request(&registration.0, request.headers()) else {
         return next.run(request).await;

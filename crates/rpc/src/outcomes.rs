@@ -1,5 +1,6 @@
 //! Sorts the node's answers to submissions. This runs on a submission thread, so it never reads the history.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -7,6 +8,7 @@ use mesa_api::{Commitment, ErrorCode, RpcError};
 use mesa_served_check::Submission;
 use mesa_types::TransactionId;
 
+use crate::access::nonces::Concealment;
 use crate::admission::AdmissionResult;
 use crate::backend::Backend;
 use crate::statuses::is_open;
@@ -20,6 +22,8 @@ pub(crate) struct Unwatched {
     pub refused: Vec<(u64, Option<TransactionId>, RpcError)>,
     /// Ended by the confirmed chain. The history says how.
     pub ended: Vec<Submission>,
+    /// For some of `ended`, by sequence number.
+    pub concealments: BTreeMap<u64, Concealment>,
     /// Admitted without a target.
     pub pending: Vec<Submission>,
 }
@@ -58,6 +62,7 @@ impl Backend {
     ) -> Unwatched {
         let (mut unwatched, mut watched) = (Unwatched::default(), Vec::with_capacity(results.len()));
         let (mut unchecked, admitted) = (Vec::new(), Vec::from_iter(results.iter().flatten().copied()));
+        let is_private = self.config.is_private();
         let stream_id = target.map_or(0, |target| target.sink.as_ptr().addr());
         for (offset, (bytes, result)) in (0..).zip(transactions.iter().zip(results)) {
             let sequence = first_sequence.wrapping_add(offset);
@@ -66,7 +71,14 @@ impl Backend {
                 .decode_submission(sequence, bytes)
                 .map(|decoded| decoded.with_stream_id(stream_id));
             let id = submission.map(|submission| submission.get_key().id);
-            match (submission, result.err()) {
+            // Admission checks the nonce before the key, so any key could otherwise learn whether it is consumed.
+            let refusal = result.err().map(|refusal| match refusal {
+                Refusal::NonceConsumed { .. } if is_private => {
+                    self.find_unauthorized_sender(bytes).unwrap_or(refusal)
+                }
+                refusal => refusal,
+            });
+            match (submission, refusal) {
                 (None, Some(refusal))
                 | (
                     _,
@@ -82,7 +94,7 @@ impl Backend {
                     watched.push(submission)
                 }
                 // A retry gets its original receipt even if the key has since been rotated or the node has halted.
-                (Some(submission), refusal) => unchecked.push((submission, refusal)),
+                (Some(submission), refusal) => unchecked.push((submission, (refusal, bytes))),
                 (None, None) => {
                     let error =
                         self.report_contradiction("the auditor cannot decode an admitted transaction".into());
@@ -96,11 +108,19 @@ impl Backend {
         }
         let (submissions, refusals): (Vec<_>, Vec<_>) = unchecked.into_iter().unzip();
         let audits = self.audit_nonces(&submissions, Commitment::Confirmed);
-        for (index, (submission, refusal)) in submissions.into_iter().zip(refusals).enumerate() {
+        for (index, (submission, (refusal, bytes))) in submissions.into_iter().zip(refusals).enumerate() {
             let (sequence, id) = (submission.get_sequence(), Some(submission.get_key().id));
             match (&audits, refusal) {
                 (Err(error), _) => unwatched.refused.push((sequence, id, error.clone())),
-                (Ok((_, audits)), _) if !is_open(&audits[index]) => unwatched.ended.push(submission),
+                (Ok((_, audits)), refusal) if !is_open(&audits[index]) => {
+                    unwatched.ended.push(submission);
+                    if let Some(refusal) = refusal.filter(|_| is_private && !self.is_signed_by_sender(bytes))
+                    {
+                        let (sender, refusal) =
+                            (submission.get_key().wallet, self.convert_refusal(refusal, was_stale));
+                        unwatched.concealments.insert(sequence, Concealment { sender, refusal });
+                    }
+                }
                 (_, Some(Refusal::Expired { .. })) => {
                     let description = format!(
                         "admission refused {:?} as expired, but it can still apply",
@@ -108,20 +128,24 @@ impl Backend {
                     );
                     unwatched.refused.push((sequence, id, self.report_contradiction(description)))
                 }
-                (_, Some(refusal))
-                    if depends_on_state(&refusal) && (was_stale || self.get_staleness().is_some()) =>
-                {
-                    let message = format!(
-                        "the validator is not known to follow the network, so its refusal may be outdated; retry, or ask \
-                         another validator: {}",
-                        RpcError::from(refusal).message
-                    );
-                    unwatched.refused.push((sequence, id, RpcError::new(ErrorCode::CatchingUp, message)))
+                (_, Some(refusal)) => {
+                    unwatched.refused.push((sequence, id, self.convert_refusal(refusal, was_stale)))
                 }
-                (_, Some(refusal)) => unwatched.refused.push((sequence, id, refusal.into())),
                 (_, None) => unwatched.pending.push(submission),
             }
         }
         unwatched
+    }
+
+    fn convert_refusal(&self, refusal: Refusal, was_stale: bool) -> RpcError {
+        if !(depends_on_state(&refusal) && (was_stale || self.get_staleness().is_some())) {
+            return refusal.into();
+        }
+        let message = format!(
+            "the validator is not known to follow the network, so its refusal may be outdated; retry, or ask \
+             another validator: {}",
+            RpcError::from(refusal).message
+        );
+        RpcError::new(ErrorCode::CatchingUp, message)
     }
 }

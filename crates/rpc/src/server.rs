@@ -15,6 +15,7 @@ use mesa_types::{Block, BlockHeader, ExecutedBlock, Genesis, Hash, ReceiptProof}
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
+use crate::acceptor::Acceptor;
 use crate::access::Audience;
 use crate::access::masked_proof::StateMask;
 use crate::admission::AdmissionQueue;
@@ -25,12 +26,12 @@ use crate::client_table::ClientTable;
 use crate::dispatch::handle_message;
 use crate::fair_queue::QueueId;
 use crate::freshness::StallDetector;
-use crate::listener::{accept_connections, build_routes};
+use crate::listener::build_routes;
 use crate::read_pool::ReadPool;
 use crate::subscription::dispatcher::Dispatcher;
 use crate::topics::BlockCache;
 use crate::tracker::Tracker;
-use crate::{Admission, InternalSession, Node, RpcConfig, RpcStatistics};
+use crate::{Admission, InternalSession, Node, RpcConfig, RpcStatistics, ServerTls};
 
 /// Receives each response or notification, also of a batch over HTTP, before it is written to a client.
 /// It must not block.
@@ -88,16 +89,45 @@ impl RpcServer {
             store,
             node,
         });
+        // A node without new blocks, such as a sealed archive, has no other check of its clock.
+        if let Some(header) = tip {
+            backend.token_clock.record_block_time(header.get_time_ms().unwrap_or(header.timestamp_ms));
+        }
         let local_client = ClientConnection::new(&backend.clients, Source::new(None));
         Self { backend, local_client }
     }
 
+    /// Makes [`Self::serve_connections`], which must not have been called, accept only TLS.
+    pub fn set_tls(&self, tls: Arc<ServerTls>) {
+        let endpoint = &self.backend.clients.endpoint;
+        assert!(endpoint.listen_address.get().is_none(), "the server already accepts connections");
+        assert!(endpoint.tls.set(tls).is_ok(), "the server already has a certificate");
+    }
+
     /// Serves the API on `/` until the future is dropped.
     pub async fn serve_connections(self, listener: TcpListener) {
-        tokio::select! {
-            never = accept_connections(listener, build_routes(self.backend.clone()), &self.backend.clients, Some(&self.backend)) => never,
-            never = self.backend.verify_progress() => never,
-        }
+        let (backend, endpoint) = (&self.backend, &self.backend.clients.endpoint);
+        endpoint.listen_address.set(listener.local_addr().expect("the listener is bound").ip()).ok();
+        let acceptor =
+            Acceptor::new(build_routes(backend.clone()), backend.clients.clone(), Some(backend.clone()));
+        let accept_until_drain = async {
+            tokio::select! {
+                never = acceptor.accept_connections(listener) => never,
+                _ = endpoint.drain_start.wait() => {}
+            }
+        };
+        tokio::join!(accept_until_drain, backend.verify_progress());
+    }
+
+    /// Fails the health checks, and serves for `drain_delay_ms` more. It then refuses new connections, calls and
+    /// transactions, and closes each connection once its calls are answered. Returns how many are open after 10 s.
+    pub async fn drain_connections(&self) -> usize {
+        self.backend.drain_connections().await
+    }
+
+    /// Whether [`Self::drain_connections`] has been called.
+    pub fn is_stopping(&self) -> bool {
+        self.backend.clients.endpoint.is_stopping.load(Relaxed)
     }
 
     /// Answers one JSON-RPC message as an HTTP POST would. A notification has no response.

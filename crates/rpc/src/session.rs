@@ -100,6 +100,7 @@ async fn serve_session(
         () = send_queue.wait_for_overflow() => {
             Some((build_slow_consumer_error("its backlog exceeded the limit"), CloseCode::Policy))
         }
+        error = client.wait_until_drained() => Some((error, CloseCode::Away)),
         error = client.wait_until_idle(idle_timeout), if !client.table.is_internal => Some((error, CloseCode::Away)),
     };
     drop(finalized_reads);

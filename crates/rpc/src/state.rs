@@ -163,6 +163,7 @@ impl StateRead for GetWallet {
         let sequence = view.get_trade_sequence(id);
         let (trade_nonce, is_trade_key_granted) = (sequence.nonce, sequence.is_granted());
         Ok(WalletInfo {
+            is_hidden: false,
             id,
             key: record.key,
             trade_key,

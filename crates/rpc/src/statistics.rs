@@ -31,6 +31,12 @@ pub struct RpcStatistics {
     pub eviction_count: u64,
     /// The WebSockets that were closed as idle.
     pub idle_timeout_count: u64,
+    /// The connections beyond `max_address_connections`.
+    pub refused_connection_count: u64,
+    /// The TLS handshakes that failed or timed out.
+    pub failed_handshake_count: u64,
+    /// The last Unix time at which the TLS certificate is valid.
+    pub certificate_expiry_time: Option<u64>,
     /// The requests whose `Origin` is not allowed.
     pub refused_origin_count: u64,
     /// The transactions that the node accepted.
@@ -57,6 +63,9 @@ impl Backend {
             }),
             eviction_count: clients.eviction_count.load(Relaxed),
             idle_timeout_count: clients.idle_timeout_count.load(Relaxed),
+            refused_connection_count: clients.endpoint.refused_connection_count.load(Relaxed),
+            failed_handshake_count: clients.endpoint.failed_handshake_count.load(Relaxed),
+            certificate_expiry_time: clients.endpoint.tls.get().map(|tls| tls.get_expiry_time()),
             refused_origin_count: self.refused_origin_count.load(Relaxed),
             admitted_count: admission.admitted.load(Relaxed),
             overloaded_count: admission.overloaded.load(Relaxed),

@@ -11,6 +11,7 @@ use mesa_types::{Block, ReceiptView};
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 
+use crate::access::nonces::Concealment;
 use crate::backend::{Backend, RpcResult};
 use crate::client::Resource;
 use crate::records::EventBudget;
@@ -66,20 +67,22 @@ impl TransactionStream {
             );
             stream
                 .report_refusals(unwatched.refused.into_iter().map(|(sequence, _, error)| (sequence, error)));
+            let concealments = (!unwatched.concealments.is_empty()).then(|| Arc::new(unwatched.concealments));
             for keys in unwatched.ended.chunks(LOOKUP_BATCH_SIZE) {
                 let (weak_stream, backend, keys) =
                     (Arc::downgrade(&stream), job_backend.clone(), keys.to_vec());
-                let permit = permit.clone();
+                let (permit, concealments) = (permit.clone(), concealments.clone());
                 let charge = target.client.force_charge(Resource::AwaitedTransactions, keys.len());
                 job_backend.read_pool.push_job(&target.client, move || {
                     if let Some(stream) = weak_stream.upgrade() {
-                        stream.report_ended(&backend, &keys);
+                        stream.report_ended(&backend, &keys, &concealments.unwrap_or_default());
                     }
                     drop((permit, charge));
                 });
             }
         };
-        let result = backend.tracker.check_capacity(client, transaction_count);
+        let result = (client.table.endpoint.check_open())
+            .and_then(|()| backend.tracker.check_capacity(client, transaction_count));
         if let Err(error) =
             result.and_then(|()| backend.admission_queue.push_job(client, transactions, handle_slice))
         {
@@ -105,7 +108,12 @@ impl TransactionStream {
     }
 
     /// Reports transactions that had ended before they were submitted. This may read the disk.
-    fn report_ended(&self, backend: &Backend, submissions: &[Submission]) {
+    fn report_ended(
+        &self,
+        backend: &Backend,
+        submissions: &[Submission],
+        concealments: &BTreeMap<u64, Concealment>,
+    ) {
         let (tip, audits) = match backend.audit_nonces(submissions, Commitment::Confirmed) {
             Ok(result) => result,
             Err(error) => {
@@ -119,6 +127,12 @@ impl TransactionStream {
             submissions.iter().zip(backend.find_outcomes(&audits, &mut EventBudget::build_unlimited()))
         {
             let sequence = submission.get_sequence();
+            let result = match result {
+                Ok((FinalStatus::Executed(_), _)) => result,
+                _ => backend
+                    .apply_concealment(&self.send_queue.client, concealments.get(&sequence))
+                    .and(result),
+            };
             let Ok((outcome, audit)) = result.map_err(|error| refusals.push((sequence, error))) else {
                 continue;
             };

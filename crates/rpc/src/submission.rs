@@ -3,7 +3,7 @@
 //! A call can wait for minutes, so until its response is encoded it holds only what it is charged for: a fixed amount
 //! per transaction, and the short receipts of its blocks. Other records are read from the history at the end.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +19,7 @@ use serde_json::value::{RawValue, to_raw_value};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
+use crate::access::nonces::Concealment;
 use crate::access::rules::AccessRule;
 use crate::backend::{Backend, RETRY_AFTER_MS, RpcResult, check_limit, retry_outdated};
 use crate::client::{Charge, ClientConnection, Resource};
@@ -156,6 +157,7 @@ pub(crate) struct SubmissionCall {
     commitment: Commitment,
     /// Whether a transaction that has ended in the confirmed chain may still be open at `commitment`.
     awaits_finality: bool,
+    concealments: BTreeMap<u64, Concealment>,
     _charge: Charge,
 }
 
@@ -195,7 +197,9 @@ impl SubmissionCall {
                     .ok();
             },
         )?;
+        let mut concealments = BTreeMap::new();
         while let Some(slice) = slices.recv().await {
+            concealments.extend(slice.concealments);
             for (index, id, error) in slice.refused {
                 states[index as usize] = Some(Progress::Refused(id, error));
             }
@@ -210,7 +214,13 @@ impl SubmissionCall {
         let transactions = states.into_iter().collect::<Option<_>>();
         let transactions =
             transactions.ok_or_else(|| RpcError::from_full_queue("the submission queue", RETRY_AFTER_MS))?;
-        Ok(Self { transactions, commitment: Commitment::Confirmed, awaits_finality: false, _charge })
+        Ok(Self {
+            transactions,
+            commitment: Commitment::Confirmed,
+            awaits_finality: false,
+            concealments,
+            _charge,
+        })
     }
 
     /// Waits until the tracker has reported every watched transaction, and each outcome has reached the commitment.
@@ -297,6 +307,7 @@ impl SubmissionCall {
             context,
             transactions: self.transactions.into(),
             audits: audits.into(),
+            concealments: self.concealments,
             budget: EventBudget::new(),
             results: Vec::new(),
             charges: vec![self._charge],
@@ -311,6 +322,7 @@ pub(crate) struct ResponseBuilder {
     transactions: VecDeque<Progress>,
     /// The audits of those to look up in the history, in the same order.
     audits: VecDeque<NonceAudit>,
+    concealments: BTreeMap<u64, Concealment>,
     budget: EventBudget,
     results: Vec<Box<RawValue>>,
     charges: Vec<Charge>,
@@ -340,6 +352,13 @@ impl ResponseBuilder {
             results[get_index(audit)] = result.unwrap_or_else(build_refusal);
         }
         let mut checked = backend.check_results(Response { context, value: results }).value;
+        for (sequence, result) in (first_index as u64..).zip(&mut checked) {
+            if !matches!(result.status, TransactionStatus::Executed(_))
+                && let Err(error) = backend.apply_concealment(client, self.concealments.get(&sequence))
+            {
+                result.status = TransactionStatus::Refused { error };
+            }
+        }
         backend.apply_rule(client, |viewer| SubmitAndWait::restrict_output(&mut checked, viewer))?;
         self.results
             .extend(checked.iter().map(|result| to_raw_value(result).expect("API types are valid JSON")));

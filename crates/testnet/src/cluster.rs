@@ -11,6 +11,7 @@ use anyhow::{Context, bail, ensure};
 use mesa_client::Connection;
 use mesa_client::api::methods::GetStatus;
 use mesa_client::api::{NodeState, Readiness, Status};
+use mesa_node::tls::TlsConfig;
 use mesa_validator::Config;
 use mesa_validator::admin::{AdminRequest, send_admin_request};
 use rustix::process::{Pid, Signal, kill_process};
@@ -19,6 +20,7 @@ use crate::ports::PortReservation;
 use crate::process::spawn_logged_child;
 use crate::temporary::TemporaryDirectory;
 use crate::test_network::PORTS_PER_VALIDATOR;
+use crate::tls::{format_rpc_address, trust_node};
 use crate::{JoiningValidator, LocalGateway, NetworkDirectory, PORTS_PER_GATEWAY, TestNetwork};
 
 const DEFAULT_WAIT_TIMEOUT: Duration = Duration::from_secs(180);
@@ -104,6 +106,7 @@ impl LocalCluster {
     pub fn open(program: impl AsRef<Path>, directory: NetworkDirectory) -> anyhow::Result<Self> {
         let load_validator = |directory_index| {
             let config = Config::load(&directory.get_config_path(directory_index))?;
+            trust_node(config.rpc_listen, &config.tls)?;
             anyhow::Ok(Validator {
                 directory_index,
                 config,
@@ -137,9 +140,11 @@ impl LocalCluster {
             bootstrap_peers: self.validators.iter().map(|peer| peer.config.peer_listen.to_string()).collect(),
             trusted_set: None,
             rpc_address: get_address(0),
+            tls: self.read_tls_config()?,
             tuning: self.get_config(0).tuning.clone(),
         };
         let (directory_index, mut config) = joining.write(&self.directory)?;
+        trust_node(config.rpc_listen, &config.tls)?;
         config.trusted_set = Some(self.read_latest_set_hash()?);
         self.validators.push(Validator {
             directory_index,
@@ -162,10 +167,23 @@ impl LocalCluster {
         };
         let (directory, tuning) =
             (self.directory.get_gateway_path(self.gateways.len()), &self.get_config(0).tuning);
-        let mut gateway =
-            LocalGateway::open(&self.program, directory, base_port, self.list_rpc_addresses(), tuning)?;
+        let mut gateway = LocalGateway::open(
+            &self.program,
+            directory,
+            base_port,
+            self.list_rpc_addresses(),
+            self.read_tls_config()?,
+            tuning,
+        )?;
         (gateway.ports, gateway.access_key_file) = (ports, Some(self.get_config(0).key_file.clone()));
         Ok(self.gateways.push_mut(gateway))
+    }
+
+    /// Returns the first validator's `[tls]` table, whose relative paths hold for every node of a test network.
+    fn read_tls_config(&self) -> anyhow::Result<TlsConfig> {
+        let text = fs::read_to_string(self.directory.get_config_path(self.validators[0].directory_index))?;
+        let table = text.parse::<toml::Table>()?.remove("tls");
+        Ok(table.map(toml::Value::try_into).transpose()?.unwrap_or_default())
     }
 
     /// Returns the gateways in the order of [`Self::add_gateway`].
@@ -240,9 +258,9 @@ impl LocalCluster {
         self.directory.get_log_path(self.validators[index].directory_index)
     }
 
-    /// Returns a validator's RPC address as `host:port`.
+    /// Returns a validator's RPC address as `host:port`, or with TLS as a URL.
     pub fn get_rpc_address(&self, index: usize) -> String {
-        format_local_address(self.get_config(index).rpc_listen)
+        format_rpc_address(self.get_config(index).rpc_listen, &self.get_config(index).tls)
     }
 
     /// Returns every validator's RPC address.
@@ -477,12 +495,6 @@ impl LocalCluster {
             }
         }
     }
-}
-
-/// Returns the `host:port` at which this machine reaches a listener on `address`.
-pub(crate) fn format_local_address(address: SocketAddr) -> String {
-    let host = if address.ip().is_unspecified() { Ipv4Addr::LOCALHOST.into() } else { address.ip() };
-    SocketAddr::new(host, address.port()).to_string()
 }
 
 pub(crate) fn read_file_tail(path: &Path) -> String {

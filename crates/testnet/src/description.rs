@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use mesa_crypto::{Committee, is_weak_key};
+use mesa_node::tls::TlsConfig;
 use mesa_types::genesis::BlsIdentity;
 use mesa_types::state::StateTables;
 use mesa_types::{AssetId, ChainId, Genesis, PublicKey, SignatureScheme, ValidatorInfo};
@@ -114,8 +115,10 @@ impl NetworkDescription {
         &self,
         directory: &NetworkDirectory,
         rpc_address: SocketAddr,
+        tls: &TlsConfig,
         tuning: &Tuning,
     ) -> anyhow::Result<Genesis> {
+        tls.select_files(rpc_address, &tuning.rpc)?;
         let tables = self.build_tables()?;
         let is_bls = self.chain.get_scheme(self.validators.len()) == SignatureScheme::Bls;
         let mut addresses = HashSet::new();
@@ -142,7 +145,7 @@ impl NetworkDescription {
             let monitoring = SocketAddr::new(rpc_address.ip(), monitoring_port);
             directory.write_config(
                 index,
-                Listeners { peer, rpc: rpc_address, monitoring },
+                Listeners { peer, rpc: rpc_address, monitoring, tls: tls.clone() },
                 &[],
                 None,
                 tuning,
@@ -208,7 +211,12 @@ mod tests {
             std::fs::write(&path, build_description(key, name)).unwrap();
             let directory = NetworkDirectory::new(temporary.path().join(directory));
             let description = NetworkDescription::read(&path).unwrap();
-            description.write(&directory, "127.0.0.1:8900".parse().unwrap(), &Tuning::default())
+            description.write(
+                &directory,
+                "127.0.0.1:8900".parse().unwrap(),
+                &TlsConfig::default(),
+                &Tuning::default(),
+            )
         };
         let genesis = create_network("a", "first").unwrap();
         assert!(create_network("a", "second").unwrap_err().to_string().contains("already created"));
@@ -228,6 +236,7 @@ mod tests {
         let genesis = NetworkDescription::read(&path)?.write(
             &directory,
             "127.0.0.1:8900".parse()?,
+            &TlsConfig::default(),
             &Tuning::default(),
         )?;
         Ok(genesis.compute_chain_id())

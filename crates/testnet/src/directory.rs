@@ -4,6 +4,7 @@
 //! genesis.json, genesis.snapshot, peers.json    public, and identical on every host
 //! validator-<index>/                            config.toml, key.json, validator.log, data/
 //! gateway-<index>/                              config.toml, gateway.log, data/
+//! tls/                                          a test network's authority and certificates
 //! wallets/<name>.json                           the demo wallets' keys
 //! ```
 
@@ -13,6 +14,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use mesa_crypto::KeyFile;
+use mesa_node::tls::TlsConfig;
 use mesa_storage::{Snapshot, SnapshotHeader};
 use mesa_types::state::StateTables;
 use mesa_types::{Genesis, Hash, ValidatorInfo};
@@ -152,6 +154,7 @@ impl NetworkDirectory {
             peer_listen: listeners.peer,
             rpc_listen: listeners.rpc,
             monitoring_listen: Some(listeners.monitoring),
+            tls: listeners.tls,
             tuning: tuning.clone(),
         };
         config.save(&path)?;
@@ -160,11 +163,11 @@ impl NetworkDirectory {
 }
 
 /// The addresses on which one validator listens.
-#[derive(Clone, Copy)]
 pub(crate) struct Listeners {
     pub peer: SocketAddr,
     pub rpc: SocketAddr,
     pub monitoring: SocketAddr,
+    pub tls: TlsConfig,
 }
 
 /// Returns the address on which a validator that peers reach at `host` listens for them.

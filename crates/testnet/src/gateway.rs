@@ -7,12 +7,14 @@ use std::process::{Child, Command, ExitStatus};
 
 use anyhow::Context;
 use mesa_gateway::{GatewayConfig, Role};
+use mesa_node::tls::TlsConfig;
 use mesa_validator::Tuning;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::directory::{DATA_DIRECTORY, GENESIS_FILE, SNAPSHOT_FILE, create_directory};
 use crate::ports::PortReservation;
 use crate::process::spawn_logged_child;
+use crate::tls::{format_rpc_address, trust_node};
 
 /// The RPC port and the monitoring port.
 pub const PORTS_PER_GATEWAY: u16 = 2;
@@ -36,6 +38,7 @@ impl LocalGateway {
         directory: PathBuf,
         base_port: u16,
         validator_addresses: Vec<String>,
+        tls: TlsConfig,
         tuning: &Tuning,
     ) -> anyhow::Result<Self> {
         let path = directory.join("config.toml");
@@ -54,12 +57,14 @@ impl LocalGateway {
                 source_addresses: Vec::new(),
                 trusted_set: None,
                 trusted_results: Vec::new(),
+                tls,
                 tuning: Tuning { archive_addresses: Vec::new(), ..tuning.clone() },
             };
             create_directory(&directory)?;
             mesa_files::replace_file(&path, toml::to_string(&config)?.as_bytes())?;
         }
         let config = GatewayConfig::load(&path, Role::Gateway)?;
+        trust_node(config.rpc_listen, &config.tls)?;
         Ok(Self {
             program: program.into(),
             directory,
@@ -86,9 +91,9 @@ impl LocalGateway {
         Ok(())
     }
 
-    /// Returns the RPC address as `host:port`.
+    /// Returns the RPC address as `host:port`, or with TLS as a URL.
     pub fn get_rpc_address(&self) -> String {
-        crate::cluster::format_local_address(self.config.rpc_listen)
+        format_rpc_address(self.config.rpc_listen, &self.config.tls)
     }
 
     /// Returns the file that receives the gateway's output.

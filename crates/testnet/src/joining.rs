@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use anyhow::Context;
 use mesa_crypto::{KeyFile, SigningKey};
+use mesa_node::tls::TlsConfig;
 use mesa_types::Hash;
 use mesa_validator::fetch_latest_set_hash;
 use mesa_validator::{Config, Tuning};
@@ -24,6 +25,8 @@ pub struct JoiningValidator {
     pub trusted_set: Option<Hash>,
     /// Where it serves RPC. Monitoring uses the next port.
     pub rpc_address: SocketAddr,
+    /// Its `[tls]` table.
+    pub tls: TlsConfig,
     /// Its `[tuning]` table.
     pub tuning: Tuning,
 }
@@ -54,8 +57,14 @@ impl JoiningValidator {
     pub fn write(&self, directory: &NetworkDirectory) -> anyhow::Result<(usize, Config)> {
         self.check_addresses()?;
         let (peer, rpc) = (parse_address(&self.address)?.into(), self.rpc_address);
+        self.tls.select_files(rpc, &self.tuning.rpc)?;
         let monitoring_port = rpc.port().checked_add(1).context("base port is 65535, expected less")?;
-        let listeners = Listeners { peer, rpc, monitoring: SocketAddr::new(rpc.ip(), monitoring_port) };
+        let listeners = Listeners {
+            peer,
+            rpc,
+            monitoring: SocketAddr::new(rpc.ip(), monitoring_port),
+            tls: self.tls.clone(),
+        };
         let genesis_count = directory.read_genesis()?.validators.len();
         let index = directory.list_validators()?.last().map_or(0, |index| index + 1).max(genesis_count);
         let config = directory.write_config(

@@ -89,8 +89,6 @@ pub fn parse_tuning(settings: &[String]) -> anyhow::Result<Tuning> {
     parse_settings(settings).context("a tuning setting is invalid")
 }
 
-pub use parse_tuning as parse_network_tuning;
-
 /// A value that is not a TOML value is taken as a string, so strings need no quotes. A key may be `TABLE.KEY`.
 fn parse_settings<T: DeserializeOwned>(settings: &[String]) -> anyhow::Result<T> {
     let mut table = toml::Table::new();

@@ -1,5 +1,6 @@
 //! A network whose keys all derive from a seed, so that every host can build the same genesis by itself.
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use anyhow::{Context, ensure};
@@ -11,7 +12,7 @@ use rayon::prelude::*;
 
 use crate::directory::{Listeners, create_directory, select_peer_bind_address};
 use crate::state::{derive_demo_key, derive_key, derive_wallet_key};
-use crate::{ChainParameters, DEMO_WALLET_NAMES, InitialState, NetworkDirectory};
+use crate::{ChainParameters, DEMO_WALLET_NAMES, InitialState, NetworkDirectory, TlsMode};
 
 const STAKE: u64 = 1_000;
 /// Each validator listens for clients, for peers and for monitoring.
@@ -29,6 +30,8 @@ pub struct TestNetwork {
     pub base_port: u16,
     /// The address on which RPC and monitoring listen.
     pub rpc_bind: IpAddr,
+    /// Whether RPC has TLS, with certificates from an authority that `seed` determines.
+    pub tls: TlsMode,
     /// Determines the validators' and demo wallets' keys.
     pub seed: String,
     /// The stakes by validator index. The remaining validators get 1,000.
@@ -50,6 +53,7 @@ impl TestNetwork {
             validators_per_host: validator_count,
             base_port: 8900,
             rpc_bind: Ipv4Addr::LOCALHOST.into(),
+            tls: TlsMode::Off,
             seed: mesa_types::Hash(rand::random()).to_string(),
             stakes: Vec::new(),
             state: InitialState::Demo,
@@ -103,6 +107,12 @@ impl TestNetwork {
             && self.hosts.iter().all(|host| select_peer_bind_address(host).is_loopback())
         {
             tuning.rpc.access.get_or_insert(mesa_node::Access::Public);
+        }
+        if self.tls != TlsMode::Off {
+            directory.write_certificates(&self.seed, self.list_names(&self.hosts))?;
+        } else if !self.rpc_bind.is_loopback() {
+            tuning.rpc.allows_plaintext = true;
+            tuning.rpc.host_names.extend(self.list_names(&self.hosts[host_index..=host_index]));
         }
         let chain_id = genesis.compute_chain_id();
         let first_index = host_index * self.validators_per_host;
@@ -167,6 +177,14 @@ impl TestNetwork {
         Ok(count)
     }
 
+    /// Lists the names under which clients reach the nodes of `hosts`, also from the same machine.
+    fn list_names(&self, hosts: &[String]) -> Vec<String> {
+        let names = hosts.iter().map(|host| host.trim_matches(['[', ']']).to_owned());
+        let bind_name = (!self.rpc_bind.is_unspecified()).then(|| self.rpc_bind.to_string());
+        let names = names.chain(bind_name).chain(["localhost", "127.0.0.1", "::1"].map(String::from));
+        Vec::from_iter(BTreeSet::from_iter(names))
+    }
+
     fn derive_validator_key(&self, index: usize) -> SigningKey {
         derive_key("test-validator", &self.seed, index as u32)
     }
@@ -178,6 +196,7 @@ impl TestNetwork {
             rpc: SocketAddr::new(self.rpc_bind, get_port(0)),
             peer: SocketAddr::new(select_peer_bind_address(&self.hosts[index / count]), get_port(1)),
             monitoring: SocketAddr::new(self.rpc_bind, get_port(2)),
+            tls: self.tls.build_test_config(),
         }
     }
 }

@@ -58,6 +58,7 @@ pub fn run_validator(config: &Config) -> anyhow::Result<()> {
 
 fn run_until_failure(config: &Config) -> anyhow::Result<()> {
     let core_count = configure_process(config)?;
+    let tls = config.tls.load_files(config.rpc_listen, &config.tuning.rpc)?;
     let (identity, directory, discovery) = Identity::wait_for_membership(config)?;
     let identity = Arc::new(identity);
     let (chain_id, validator) = (identity.chain_id, identity.validator);
@@ -98,7 +99,7 @@ fn run_until_failure(config: &Config) -> anyhow::Result<()> {
         Receivers { set_server: set_server.clone(), inbox: startup.inbox.clone(), mempool, sync, receipts };
     let base_header = restore.headers.first().copied();
     let (node, core, transport) = startup.start_node(receivers.clone(), execution, restore)?;
-    let (server, runtime) = startup.start_rpc_server(&node, base_header)?;
+    let (server, runtime) = startup.start_rpc_server(&node, base_header, tls)?;
 
     let services = startup.build_services(&node, server, mempool_events, receipt_events);
     let (driver, driver_queues) = startup.build_driver(&node, core, receivers, &log, records);
@@ -242,6 +243,7 @@ impl Startup<'_> {
         &self,
         node: &Arc<ValidatorNode>,
         base_header: Option<BlockHeader>,
+        tls: Option<Arc<mesa_rpc::ServerTls>>,
     ) -> anyhow::Result<(RpcServer, Runtime)> {
         let Self { config, identity, settings, supervisor, metrics, store, .. } = self;
         let rpc_config = build_rpc_config(settings);
@@ -261,6 +263,7 @@ impl Startup<'_> {
             &identity.genesis,
             config.tuning.mempool_capacity,
         );
+        tls.into_iter().for_each(|tls| server.set_tls(tls));
         let runtime = start_client_services(config, &server, monitor)?;
         node.archive_watch.start_polling(node.chain_id, store, runtime.handle());
         let read_barriers = node.read_barriers.clone();

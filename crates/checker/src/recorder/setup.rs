@@ -208,6 +208,7 @@ pub async fn run_setup(
             (EventInfo::WalletOpened { wallet: id }, Some(key)) => {
                 let key = key.get_public_key();
                 wallets.push(WalletInfo {
+                    is_hidden: false,
                     id,
                     key,
                     trade_key: None,

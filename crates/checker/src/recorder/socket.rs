@@ -6,14 +6,14 @@ use std::time::Duration;
 use anyhow::Context;
 use futures_util::{SinkExt, StreamExt};
 use mesa_api::{Method, ReadMethod, ReadOptions};
+use mesa_client::NodeStream;
 use serde_json::{Value, json};
-use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::Message;
 
 use super::transport::{
-    CONNECT_TIMEOUT, Transport, build_read_params, connect_stream, encode_request, parse_body,
+    CONNECT_TIMEOUT, Transport, build_read_params, connect_stream, encode_request, get_authority, parse_body,
 };
 use crate::history::{Entry, Reply};
 
@@ -91,9 +91,10 @@ impl Transport {
     }
 }
 
-async fn open_socket(address: &str, request: String) -> anyhow::Result<WebSocketStream<TcpStream>> {
+async fn open_socket(address: &str, request: String) -> anyhow::Result<WebSocketStream<NodeStream>> {
     let stream = connect_stream(address).await?;
-    let (mut socket, _) = tokio_tungstenite::client_async(format!("ws://{address}/"), stream).await?;
+    let (mut socket, _) =
+        tokio_tungstenite::client_async(format!("ws://{}/", get_authority(address)), stream).await?;
     socket.send(Message::text(request)).await?;
     Ok(socket)
 }

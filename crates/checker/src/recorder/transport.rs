@@ -10,10 +10,10 @@ use http_body_util::{BodyExt, Full};
 use hyper_util::rt::TokioIo;
 use mesa_api::limits::{MIN_READ_TIMEOUT, compute_read_timeout};
 use mesa_api::{Commitment, Method, ReadMethod, ReadOptions, Response};
+use mesa_client::NodeStream;
 use mesa_types::{Genesis, Slot};
 use rand::Rng;
 use serde_json::{Value, json};
-use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
@@ -219,17 +219,20 @@ fn parse_reply<M: Method>(reply: &Reply) -> anyhow::Result<Response<M::Output>> 
     }
 }
 
-pub async fn connect_stream(address: &str) -> anyhow::Result<TcpStream> {
-    let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await.context("connect timeout")??;
-    stream.set_nodelay(true)?;
-    Ok(stream)
+pub async fn connect_stream(address: &str) -> anyhow::Result<NodeStream> {
+    Ok(timeout(CONNECT_TIMEOUT, mesa_client::connect_stream(address)).await.context("connect timeout")??)
+}
+
+/// Returns the `host:port` of `address`, which may have a scheme.
+pub fn get_authority(address: &str) -> &str {
+    address.split_once("://").map_or(address, |(_, authority)| authority).trim_end_matches('/')
 }
 
 async fn post_request(address: &str, body: String) -> anyhow::Result<Value> {
     let stream = TokioIo::new(connect_stream(address).await?);
     let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await?;
     let request = hyper::Request::post("/")
-        .header("host", address)
+        .header("host", get_authority(address))
         .header("content-type", "application/json")
         .header("connection", "close")
         .body(Full::new(Bytes::from(body)))?;

@@ -35,7 +35,7 @@ pub struct Arguments {
     /// The history file. It is created with --rpc or --local, and otherwise only checked.
     #[arg(long, value_name = "FILE")]
     history: PathBuf,
-    /// The RPC addresses of running validators, as host:port.
+    /// The RPC addresses of running validators, as host:port or https://host:port.
     #[arg(long, value_name = "ADDRESS", value_delimiter = ',', num_args = 1..)]
     rpc: Vec<String>,
     /// The RPC addresses of validators that replace others during the run. As many addresses may miss the final audit.

@@ -6,11 +6,14 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use mesa_testnet::{DEMO_WALLET_NAMES, LocalCluster, NetworkDirectory, PORTS_PER_GATEWAY, TestNetwork};
+use mesa_testnet::{
+    DEMO_WALLET_NAMES, LocalCluster, NetworkDirectory, PORTS_PER_GATEWAY, TestNetwork, TlsMode,
+};
 use serde_json::{Value, json};
 
 use crate::network_arguments::{OverrideArguments, StateArguments};
 use crate::output::OutputFormat;
+use crate::tls_arguments::ServerTlsArguments;
 
 const DEFAULT_VALIDATOR_COUNT: usize = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -30,6 +33,8 @@ pub struct Arguments {
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
     #[command(flatten)]
+    tls: ServerTlsArguments,
+    #[command(flatten)]
     overrides: OverrideArguments,
     #[command(flatten, next_help_heading = "A benchmark state instead of the demo wallets")]
     state: StateArguments,
@@ -48,7 +53,13 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         let network =
             arguments.overrides.build_network(arguments.validators.unwrap_or(DEFAULT_VALIDATOR_COUNT))?;
         let base_port = arguments.base_port.unwrap_or(network.base_port);
-        TestNetwork { base_port, state: arguments.state.build_state()?, ..network }.write_all(&directory)?;
+        TestNetwork {
+            base_port,
+            tls: arguments.tls.get_mode(),
+            state: arguments.state.build_state()?,
+            ..network
+        }
+        .write_all(&directory)?;
     }
     let mut cluster = LocalCluster::open(std::env::current_exe()?, directory)?;
     check_arguments(&arguments, &cluster)?;
@@ -72,6 +83,13 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
 }
 
 fn check_arguments(arguments: &Arguments, cluster: &LocalCluster) -> anyhow::Result<()> {
+    let (mode, tls) = (arguments.tls.get_mode(), &cluster.get_config(0).tls);
+    ensure!(
+        (mode == TlsMode::Off || tls.certificate_file.is_some())
+            && (mode != TlsMode::Mutual || tls.client_ca_file.is_some()),
+        "the existing {} was created without these TLS options; use another --data-dir",
+        arguments.directory.display()
+    );
     let port = usize::from(cluster.get_config(0).rpc_listen.port());
     for (flag, requested, expected) in [
         ("--validators", arguments.validators, cluster.get_validator_count()),
@@ -90,7 +108,8 @@ fn describe_node(
     process_id: Option<u32>,
     log: PathBuf,
 ) -> (String, Value) {
-    let (rpc, process_id) = (format!("http://{rpc_address}"), process_id.unwrap_or_default());
+    let scheme = if rpc_address.contains("://") { "" } else { "http://" };
+    let (rpc, process_id) = (format!("{scheme}{rpc_address}"), process_id.unwrap_or_default());
     let monitoring = monitoring_address.map(|address| format!("http://{address}"));
     let monitoring_text = monitoring.as_deref().unwrap_or("off");
     (
@@ -102,6 +121,8 @@ fn describe_node(
 fn print_cluster(cluster: &LocalCluster, output: OutputFormat) -> anyhow::Result<()> {
     let chain_id = cluster.get_directory().read_genesis()?.compute_chain_id();
     let mut lines = vec![format!("chain {chain_id}")];
+    let ca_file = cluster.get_directory().get_tls_options().ca_file.filter(|path| path.exists());
+    lines.extend(ca_file.iter().map(|path| format!("--tls-ca {}", path.display())));
     let mut validators = Vec::new();
     for index in (0..cluster.get_validator_count()).filter(|index| !cluster.is_retired(*index)) {
         let listener = cluster.get_config(index).monitoring_listen;
@@ -135,7 +156,7 @@ fn print_cluster(cluster: &LocalCluster, output: OutputFormat) -> anyhow::Result
         lines.push(format!("wallet {id}  key {}  address {address}", path.display()));
     }
     output.print_result(
-        &json!({"chain_id": chain_id, "validators": validators, "gateways": gateways, "wallets": wallets, "addresses": addresses}),
+        &json!({"chain_id": chain_id, "validators": validators, "gateways": gateways, "tls_ca": ca_file, "wallets": wallets, "addresses": addresses}),
         || lines.join("\n"),
     )?;
     eprintln!("The cluster is ready. Press Ctrl-C to stop it.");

@@ -10,6 +10,7 @@ use serde_json::json;
 
 use crate::network_arguments::{OverrideArguments, StateArguments};
 use crate::output::OutputFormat;
+use crate::tls_arguments::ServerTlsArguments;
 
 const DEFAULT_LOCAL_VALIDATOR_COUNT: usize = 4;
 const TEST_NETWORK: &str = "Test networks";
@@ -31,6 +32,8 @@ pub struct Arguments {
     /// The RPC port of each host's first validator. A test network uses 3 ports per validator from here.
     #[arg(long, value_name = "PORT", default_value_t = 8900)]
     base_port: u16,
+    #[command(flatten)]
+    tls: ServerTlsArguments,
     #[command(flatten)]
     overrides: OverrideArguments,
     /// The hosts' names or addresses [default: 127.0.0.1].
@@ -71,7 +74,12 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
             let rpc_address = SocketAddr::new(arguments.rpc_bind, arguments.base_port);
             let description = NetworkDescription::read(path)?;
             let tuning = mesa_testnet::parse_tuning(&arguments.overrides.tuning)?;
-            description.write(&directory, rpc_address, &tuning)?
+            description.write(
+                &directory,
+                rpc_address,
+                &arguments.tls.get_mode().build_production_config(),
+                &tuning,
+            )?
         }
         None => write_test_network(&arguments, &directory)?,
     };
@@ -99,6 +107,7 @@ fn write_test_network(arguments: &Arguments, directory: &NetworkDirectory) -> an
         validators_per_host: arguments.validators_per_host.unwrap_or(network.validators_per_host),
         base_port: arguments.base_port,
         rpc_bind: arguments.rpc_bind,
+        tls: arguments.tls.get_mode(),
         seed: arguments.seed.clone().unwrap_or(network.seed),
         stakes: arguments.stakes.clone(),
         state: arguments.state.build_state()?,

@@ -11,6 +11,7 @@ use mesa_types::Hash;
 use serde_json::json;
 
 use crate::output::OutputFormat;
+use crate::tls_arguments::ServerTlsArguments;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -38,6 +39,8 @@ pub struct Arguments {
     /// The RPC port. Monitoring uses the next one.
     #[arg(long, value_name = "PORT", default_value_t = 8900)]
     base_port: u16,
+    #[command(flatten)]
+    tls: ServerTlsArguments,
     /// Sets a key of the configuration's [tuning] table. May be repeated.
     #[arg(long, value_name = "KEY=VALUE")]
     tuning: Vec<String>,
@@ -53,6 +56,7 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         bootstrap_peers: arguments.bootstrap_peers,
         trusted_set: None,
         rpc_address: SocketAddr::new(arguments.rpc_bind, arguments.base_port),
+        tls: arguments.tls.get_mode().build_production_config(),
         tuning,
     };
     let trusted_set = arguments.trusted_set.map_or_else(|| validator.fetch_set_hash(&directory), Ok)?;

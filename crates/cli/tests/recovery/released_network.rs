@@ -39,7 +39,7 @@ fn contains_fields(actual: &Value, expected: &Value) -> bool {
 }
 
 impl Fixture {
-    /// Unpacks the network `name` of `release`. Only the ports of its `nodes` are changed, to free ones.
+    /// Unpacks the network `name` of `release`. Only the ports and the `access` of its `nodes` are changed.
     pub fn unpack_network(release: &str, name: &str, nodes: Nodes) -> Self {
         let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let archive_path = format!("{}/tests/recovery/fixtures/{release}.tar.xz", env!("CARGO_MANIFEST_DIR"));
@@ -55,7 +55,10 @@ impl Fixture {
             config_paths.into_iter().chain(["peers.json".into()]).map(|path| directory.path().join(path))
         {
             let text = std::fs::read_to_string(&path).unwrap();
-            std::fs::write(path, Vec::from_iter(text.split('"').map(replace_address)).join("\"")).unwrap();
+            std::fs::write(&path, Vec::from_iter(text.split('"').map(replace_address)).join("\"")).unwrap();
+            if path.ends_with("config.toml") {
+                crate::support::make_node_public(&path);
+            }
         }
         Self { directory, ports, children: Vec::new() }
     }

@@ -197,3 +197,13 @@ pub fn corrupt_file(path: &Path, select_offset: impl Fn(&[u8]) -> usize) {
     bytes[offset] ^= 0xFF;
     std::fs::write(path, bytes).unwrap();
 }
+
+/// Applies the upgrade step of a development cluster to the configuration at `path`.
+pub fn make_node_public(path: &std::path::Path) {
+    let mut document: toml::Table = std::fs::read_to_string(path).unwrap().parse().unwrap();
+    let rpc = ["tuning", "rpc"].into_iter().fold(&mut document, |table, name| {
+        table.entry(name).or_insert(toml::Table::new().into()).as_table_mut().unwrap()
+    });
+    rpc.insert("access".into(), "public".into());
+    std::fs::write(path, document.to_string()).unwrap();
+}

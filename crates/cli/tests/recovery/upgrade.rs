@@ -136,12 +136,7 @@ fn assert_network_resumes(fixture_name: &str, other_transaction_count: usize) ->
         std::fs::write(path.join(name), Vec::from_iter(text.split('"').map(replace_address)).join("\""))
             .unwrap();
     }
-    // The upgrade step of a development cluster.
-    let config_path = path.join("validator-0/config.toml");
-    let mut table: toml::Table = std::fs::read_to_string(&config_path).unwrap().parse().unwrap();
-    let rpc = table["tuning"].as_table_mut().unwrap().entry("rpc").or_insert(toml::Table::new().into());
-    rpc.as_table_mut().unwrap().insert("access".into(), "public".into());
-    std::fs::write(config_path, table.to_string()).unwrap();
+    crate::support::make_node_public(&path.join("validator-0/config.toml"));
     let payments = serde_json::from_slice(&std::fs::read(path.join("payments.json")).unwrap()).unwrap();
     let mut network = PaymentCluster::resume(cluster, payments);
     network.confirm_payments(0);

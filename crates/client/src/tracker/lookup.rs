@@ -1,9 +1,12 @@
 //! Tells whether a transaction has ended or can still apply, without sending it.
 
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt};
-use mesa_api::methods::{GetTransactionByNonce, GetTransactionStatuses};
+use mesa_api::encoding::Base64;
+use mesa_api::methods::{GetTransactionByNonce, GetTransactionStatuses, LookUpTransaction};
 use mesa_api::{
-    Context, EventInfo, ReadOptions, Receipt, Response, TransactionKey, TransactionRecord, TransactionStatus,
+    Context, ErrorCode, EventInfo, ReadOptions, Receipt, Response, TransactionKey, TransactionRecord,
+    TransactionStatus,
 };
 use mesa_types::{Code, Envelope};
 
@@ -32,16 +35,43 @@ pub(crate) fn build_key(transaction: &SignedTransaction) -> TransactionKey {
 }
 
 impl Client {
+    /// Returns the status of each of `transactions` at one block. A private node tells that of another wallet's
+    /// transaction only to whoever shows its signed bytes.
+    pub(crate) async fn read_statuses(
+        &self,
+        connection: &Connection,
+        transactions: &[&SignedTransaction],
+        options: ReadOptions,
+    ) -> Result<Response<Vec<TransactionStatus>>, ClientError> {
+        let method =
+            &GetTransactionStatuses { transactions: transactions.iter().copied().map(build_key).collect() };
+        let response = match connection.read(method, options).await {
+            Err(error) if error.get_code() == Some(ErrorCode::Forbidden) => {
+                let look_up = |index: usize| async move {
+                    let transaction = Some(Base64(transactions[index].bytes.clone()));
+                    connection.read(&LookUpTransaction { key: None, transaction }, options).await
+                };
+                let responses = try_join_all((0..transactions.len()).map(look_up)).await?;
+                // A final status also holds at each later block.
+                let contexts = responses.iter().map(|response| response.context);
+                let context = contexts.max_by_key(|context| context.height).ok_or(error)?;
+                Response {
+                    context,
+                    value: responses.into_iter().map(|response| response.value.status).collect(),
+                }
+            }
+            response => response?,
+        };
+        check_response(&self.get_genesis().chain_id, method, Some(options), &response).map(|()| response)
+    }
+
     /// Returns the finalized outcome of each of `transactions`, or `None` if it can still apply.
     pub(super) async fn look_up_outcomes(
         &self,
         transactions: &[&SignedTransaction],
     ) -> Result<Response<Vec<Option<Outcome>>>, ClientError> {
-        let method =
-            &GetTransactionStatuses { transactions: transactions.iter().copied().map(build_key).collect() };
         self.retry_call(|connection| async move {
-            let response = connection.read(method, ReadOptions::FINALIZED).await?;
-            check_response(&self.get_genesis().chain_id, method, Some(ReadOptions::FINALIZED), &response)?;
+            let response = self.read_statuses(&connection, transactions, ReadOptions::FINALIZED).await?;
             let statuses = Vec::from_iter(transactions.iter().copied().zip(&response.value));
             self.verify_statuses(&connection, &statuses, response.context).await?;
             let outcomes = response.value.into_iter().map(|status| match status {

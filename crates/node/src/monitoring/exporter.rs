@@ -199,6 +199,12 @@ fn collect_rpc(sources: &MetricSources, scrape: &mut Scrape) {
     let mesa_rpc::MethodMetrics { durations, errors } = sources.server.get_method_metrics();
     scrape.0.register("rpc_request_seconds", "The time from the start of a call to its response", durations);
     scrape.0.register("rpc_errors", "Calls whose response is an error", errors);
+    let help = "The Unix time at which the TLS certificate expires, or 0 without one";
+    scrape.add_gauge(
+        "rpc_certificate_expiry_timestamp_seconds",
+        help,
+        statistics.certificate_expiry_time.unwrap_or(0),
+    );
     let resources = statistics.resources.map(|entry| (entry.resource.get_name(), entry));
     let used = resources.map(|(name, entry)| (name, ConstGauge::new(entry.used)));
     scrape.add_family("rpc_used", "What all connections hold of a resource", "resource", used);
@@ -209,6 +215,16 @@ fn collect_rpc(sources: &MetricSources, scrape: &mut Scrape) {
     for (name, help, value) in [
         ("rpc_evictions", "Connections closed to make room for others", statistics.eviction_count),
         ("rpc_idle_timeouts", "WebSockets closed as idle", statistics.idle_timeout_count),
+        (
+            "rpc_refused_connections",
+            "Connections beyond the limit of their address",
+            statistics.refused_connection_count,
+        ),
+        (
+            "rpc_failed_handshakes",
+            "TLS handshakes that failed or timed out",
+            statistics.failed_handshake_count,
+        ),
         ("rpc_refused_origins", "Requests whose Origin is not allowed", statistics.refused_origin_count),
         ("rpc_admitted_transactions", "Transactions that the mempool accepted", statistics.admitted_count),
         ("rpc_overloaded_transactions", "Transactions for which it had no room", statistics.overloaded_count),

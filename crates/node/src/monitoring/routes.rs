@@ -7,7 +7,7 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use mesa_api::{NodeState, Readiness};
+use mesa_api::{Condition, NodeState, Readiness};
 
 use super::{MonitoredNode, exporter};
 
@@ -35,12 +35,20 @@ pub fn select_status_code(is_healthy: bool) -> StatusCode {
     if is_healthy { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }
 }
 
+/// A stopping node reports the state of its refusals.
+fn read_condition(node: &dyn MonitoredNode) -> Condition {
+    match node.get_sources().server.is_stopping() {
+        true => Condition { state: NodeState::CatchingUp, reason: "stopping after SIGTERM".into() },
+        false => node.get_condition(),
+    }
+}
+
 async fn check_readiness(Shared(node): Shared<Arc<dyn MonitoredNode>>) -> impl IntoResponse {
-    let condition = node.get_condition();
+    let condition = read_condition(&*node);
     (select_status_code(condition.state == NodeState::Ready), Json(condition))
 }
 
 async fn check_serving(Shared(node): Shared<Arc<dyn MonitoredNode>>) -> impl IntoResponse {
-    let condition = node.get_condition();
+    let condition = read_condition(&*node);
     (select_status_code(condition.state.to_readiness() == Readiness::Ready), Json(condition))
 }

@@ -75,8 +75,13 @@ define_rules! {
     // A proof holds neighboring records, or hashes from which a payer can find its payee's balance by trial.
     Participants: GetRawBlocks, GetAccountProof, GetAccountListProof, GetReceiptProof;
     TokenHolders:
-        GetNonces, FindWallets,
-        GetStateProof { response: |viewer, response| mask_state_proof(viewer.backend, response); },
+        FindWallets,
+        GetNonces { request: |viewer, request| request.wallets.iter().try_for_each(|wallet| viewer.check_wallet(*wallet)); },
+        GetStateProof {
+            // Everyone needs the proof of account 0, which has the catalog.
+            request: |viewer, request| if request.account.0 == 0 { Ok(()) } else { viewer.check_account(request.account) };
+            response: |viewer, response| mask_state_proof(viewer.backend, response);
+        },
         GetBalance { request: |viewer, request| viewer.check_account(request.account); },
         GetGenesisBalance { request: |viewer, request| viewer.check_account(request.account); },
         GetHolds { request: |viewer, request| viewer.check_account(request.account); },
@@ -93,7 +98,7 @@ define_rules! {
         },
         GetWallet {
             output: |viewer, wallet| {
-                wallet.accounts.iter_mut().for_each(|account| viewer.restrict_account(account));
+                viewer.restrict_wallet(wallet);
                 Ok(())
             };
         },
@@ -105,14 +110,8 @@ define_rules! {
             request: |viewer, request| viewer.check_wallet(request.wallet);
             output: |viewer, page| page.items.iter_mut().try_for_each(|record| viewer.restrict_record(record));
         },
-        GetHold {
-            output: |viewer, state| {
-                if let Some(hold) = state.hold.filter(|hold| !viewer.can_see_account(hold.to)) {
-                    viewer.check_account(hold.from)?;
-                }
-                state.ending.iter_mut().try_for_each(|record| viewer.restrict_record(record))
-            };
-        },
+        // `nonces` has further rules for this and for the lookups by nonce and by key.
+        GetHold { output: |viewer, state| state.ending.iter_mut().try_for_each(|record| viewer.restrict_record(record)); },
         GetTransaction { output: |viewer, found| found.iter_mut().try_for_each(|record| viewer.restrict_record(record)); },
         GetTransactionByNonce {
             output: |viewer, found| found.iter_mut().try_for_each(|record| viewer.restrict_record(record));

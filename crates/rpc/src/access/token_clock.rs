@@ -17,8 +17,8 @@ const MAX_BLOCK_LEAD_SECONDS: u64 = MAX_TOKEN_LIFETIME_SECONDS / 2;
 
 pub(crate) struct TokenClock {
     start: Instant,
-    /// The Unix time of `start` in milliseconds, by the system clock when it last agreed with a block, or 0. With the
-    /// monotonic clock, it shows a later step of the system clock without a new block.
+    /// The Unix time of `start` in milliseconds, by the system clock when it last agreed with a block, or at `start`.
+    /// With the monotonic clock, it shows a later step of the system clock without a new block.
     start_time_ms: AtomicU64,
     /// The seconds by which block times are steadily ahead of the system clock, or 0.
     offset_seconds: AtomicI64,
@@ -32,7 +32,7 @@ impl Default for TokenClock {
     fn default() -> Self {
         Self {
             start: Instant::now(),
-            start_time_ms: 0.into(),
+            start_time_ms: (1000 * read_token_clock()).into(),
             offset_seconds: 0.into(),
             block_time: 0.into(),
             first_sample: None.into(),
@@ -74,10 +74,8 @@ impl TokenClock {
         let chain_time = system_time.saturating_add_signed(self.offset_seconds.load(Relaxed));
         let block_lead = Some(self.block_time.load(Relaxed).saturating_sub(system_time))
             .filter(|lead| (TOLERATED_OFFSET_MS / 1000 + 1..=MAX_BLOCK_LEAD_SECONDS).contains(lead));
-        let monotonic_time = self.read_monotonic_time().filter(|time| {
-            time.abs_diff(system_time) > TOLERATED_OFFSET_MS / 1000
-                && *time <= system_time + MAX_BLOCK_LEAD_SECONDS
-        });
+        let monotonic_time = Some(self.read_monotonic_time())
+            .filter(|time| time.abs_diff(system_time) > TOLERATED_OFFSET_MS / 1000);
         let times = [system_time, chain_time, monotonic_time.unwrap_or(system_time)];
         (
             times.into_iter().fold(system_time, u64::min),
@@ -85,10 +83,9 @@ impl TokenClock {
         )
     }
 
-    /// Returns the Unix seconds that the system clock would show without any step since it last agreed with a block.
-    fn read_monotonic_time(&self) -> Option<u64> {
-        let start_time_ms = Some(self.start_time_ms.load(Relaxed)).filter(|time| *time > 0)?;
-        Some((start_time_ms + self.start.elapsed().as_millis() as u64) / 1000)
+    /// Returns the Unix seconds that the system clock would show without any step since `start_time_ms` was set.
+    fn read_monotonic_time(&self) -> u64 {
+        (self.start_time_ms.load(Relaxed) + self.start.elapsed().as_millis() as u64) / 1000
     }
 
     /// Returns the later bound.
@@ -115,7 +112,7 @@ mod tests {
     fn step_of_the_system_clock_after_the_last_block_widens_the_bounds() {
         let (clock, block_time) = (TokenClock::default(), read_token_clock());
         let [earlier_time, later_time] = [block_time - 7200, block_time + 7200];
-        assert_eq!(clock.compute_bounds(later_time), (later_time, later_time));
+        assert!(clock.compute_bounds(later_time).0 < block_time + 600, "no block is needed");
         clock.record_block_time(block_time * 1000);
         // The chain has stalled for an hour.
         let clock =
@@ -130,8 +127,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the later bound precedes the last block")]
-    fn known_issue_clock_that_steps_back_by_13_hours_revives_tokens() {
+    fn clock_that_steps_back_by_13_hours_revives_no_token() {
         let (clock, block_time) = (TokenClock::default(), read_token_clock());
         clock.record_block_time(block_time * 1000);
         let later_bound = clock.compute_bounds(block_time - 13 * 3600).1;

@@ -1,13 +1,17 @@
 //! Decides which wallets, accounts and records the keys of a connection may see, and removes the rest from an answer.
 
-use mesa_api::{AccountInfo, BalanceEvent, EventInfo, Trade, TransactionRecord, list_event_accounts};
+use mesa_api::methods::GetHold;
+use mesa_api::{
+    AccountInfo, BalanceEvent, EventInfo, Trade, TransactionRecord, WalletInfo, list_event_accounts,
+};
 use mesa_storage::StateView;
-use mesa_types::{AccountId, Instruction, Transaction, TransactionId, WalletId};
+use mesa_types::{AccountId, FIRST_TRADE_NONCE, Instruction, Transaction, TransactionId, WalletId};
 
 use super::{Credentials, build_forbidden_error};
 use crate::backend::{Backend, RpcResult};
+use crate::state::StateRead;
 
-const OWNERS: &str = "its owner, a guardian or a participant";
+pub(super) const OWNERS: &str = "its owner, a guardian or a participant";
 
 /// A client that is no participant. Its rights follow the confirmed state, so a replaced key loses them at once.
 pub(crate) struct Viewer<'a> {
@@ -34,7 +38,7 @@ impl<'a> Viewer<'a> {
         self.state.get_wallet(id).is_some_and(|wallet| self.credentials.keys.contains_key(&wallet.key))
     }
 
-    fn can_see_wallet(&self, id: WalletId) -> bool {
+    pub(super) fn can_see_wallet(&self, id: WalletId) -> bool {
         self.state.get_wallet(id).is_some_and(|wallet| {
             [wallet.key, wallet.trade_key].iter().any(|key| self.credentials.keys.contains_key(key))
                 || self.state.get_policy(&wallet).is_some_and(|policy| {
@@ -44,7 +48,7 @@ impl<'a> Viewer<'a> {
     }
 
     /// It is false for an account that does not exist, which anyone may open later.
-    pub(super) fn can_see_account(&self, id: AccountId) -> bool {
+    pub(crate) fn can_see_account(&self, id: AccountId) -> bool {
         self.state.get_account(id).is_some_and(|account| self.can_see_wallet(account.wallet))
     }
 
@@ -68,6 +72,34 @@ impl<'a> Viewer<'a> {
                 if (from, hold_id) == (payer, id) && self.can_see_account(to))
         });
         if is_recipient { Ok(()) } else { self.check_account(payer) }
+    }
+
+    /// Whether the client may see the recipient of a live hold that `payer` has placed with `nonce`.
+    pub(super) fn receives_hold(&self, payer: WalletId, nonce: u64) -> bool {
+        self.state.list_accounts(payer).into_iter().any(|(from, _)| {
+            let state = GetHold { from, hold_id: nonce }.read_view(self.backend, &self.state);
+            state.is_ok_and(|state| state.hold.is_some_and(|hold| self.can_see_account(hold.to)))
+        })
+    }
+
+    /// Leaves of another wallet what a payer or a sponsor needs: its keys and its account ids.
+    pub(super) fn restrict_wallet(&self, wallet: &mut WalletInfo) {
+        if !self.can_see_wallet(wallet.id) {
+            let WalletInfo { id, key, trade_key, .. } = *wallet;
+            let mut accounts = std::mem::take(&mut wallet.accounts);
+            accounts.iter_mut().for_each(|account| self.restrict_account(account));
+            *wallet = WalletInfo {
+                id,
+                key,
+                trade_key,
+                is_trade_key_granted: false,
+                nonce: 0,
+                trade_nonce: FIRST_TRADE_NONCE,
+                accounts,
+                policy: None,
+                is_hidden: true,
+            };
+        }
     }
 
     pub(super) fn restrict_account(&self, account: &mut AccountInfo) {

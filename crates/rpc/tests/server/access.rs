@@ -15,10 +15,10 @@ use crate::chain::{INITIAL_BALANCE, TestChain, derive_key};
 use crate::support::*;
 
 pub const OWNER: u32 = 1;
-const UNRELATED_WALLET: u32 = 2;
+pub const UNRELATED_WALLET: u32 = 2;
 /// The payee of [`build_transfer`], and the owner's counterparty in the market.
 pub const PAYEE: u32 = 3;
-const GUARDIAN: u32 = 4;
+pub const GUARDIAN: u32 = 4;
 /// It has no wallet.
 const PARTICIPANT: u32 = 99;
 const AMOUNT: u64 = 7_654_321;
@@ -73,7 +73,7 @@ pub fn get_error_name(response: &Value) -> &str {
     response["error"]["data"]["name"].as_str().unwrap_or_default()
 }
 
-fn build_guardians(guardians: &[u32]) -> Instruction {
+pub fn build_guardians(guardians: &[u32]) -> Instruction {
     let (threshold, guardians) = (guardians.len() as u8, guardians.iter().copied().map(WalletId));
     Instruction::SetGuardians {
         guardians: ShortList::try_from_iter(guardians).unwrap(),
@@ -534,7 +534,7 @@ async fn lookup_with_a_wrong_key_does_not_name_the_sender() {
     };
     fixture.chain.confirm_block(&[transfer]);
     fixture.confirm_empty_blocks(5);
-    let mut socket = open_socket_as(&fixture, Some(UNRELATED_WALLET)).await;
+    let mut socket = open_socket_as(&fixture, Some(PAYEE)).await;
     for (method, params) in [
         ("lookUpTransaction", json!({"key": key})),
         ("getTransactionStatuses", json!({"transactions": [key]})),
@@ -557,7 +557,7 @@ async fn read_state_proofs(count: u64, wallet: u32) -> Vec<Value> {
         let hold = Instruction::PlaceHold { leg, reference: reference.clone(), expiry_slot: Slot(100_000) };
         instructions.extend([hold, build_order(1 + index, Side::Sell, 10, count)]);
     }
-    // Nonces are visible.
+    // The owner sees its nonce.
     instructions.resize(8, build_transfer(OWNER, count));
     let entries = (0..).zip(instructions).map(|(nonce, item)| fixture.sign_instruction(OWNER, nonce, item));
     fixture.chain.confirm_block(&Vec::from_iter(entries));
@@ -582,7 +582,7 @@ async fn read_state_proofs(count: u64, wallet: u32) -> Vec<Value> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn state_proof_and_state_hash_depend_on_no_balance_hold_or_order() {
-    assert_eq!(read_state_proofs(1, UNRELATED_WALLET).await, read_state_proofs(2, UNRELATED_WALLET).await);
+    assert_eq!(read_state_proofs(1, OWNER).await, read_state_proofs(2, OWNER).await);
     assert_ne!(read_state_proofs(1, PARTICIPANT).await, read_state_proofs(2, PARTICIPANT).await);
 }
 
@@ -599,7 +599,11 @@ async fn state_is_masked_from_the_first_block_of_rules_version_6() {
         let params = json!({"account": 0, "commitment": "confirmed"});
         let actual = call_method(&mut socket, "getStateProof", params.clone()).await["result"].take();
         let unmasked = call_method(&mut participant_socket, "getStateProof", params).await["result"].take();
-        assert_eq!(actual == unmasked, rules_version == 5, "rules version {rules_version}");
+        assert_eq!(
+            actual["value"]["state"] == unmasked["value"]["state"],
+            rules_version == 5,
+            "rules version {rules_version}"
+        );
         heights.push(actual["context"]["height"].clone());
     }
     for (height, is_masked) in heights.into_iter().zip([false, true]) {

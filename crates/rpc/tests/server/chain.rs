@@ -38,6 +38,8 @@ pub struct Controls {
     /// Runs on the read thread that answers `getGenesisBalance`.
     pub read_hook: Option<Arc<dyn Fn() + Send + Sync>>,
     pub refusal: Option<Refusal>,
+    /// Whether admission checks the sender's signature and key, in the order of a real node.
+    pub checks_keys: bool,
     /// Receives one sender per read barrier, which resolves when the test uses it. Without this, barriers resolve at once.
     pub barriers: Option<tokio::sync::mpsc::UnboundedSender<tokio::sync::oneshot::Sender<()>>>,
     /// The next account proof is made on a block with these entries, which is then abandoned.
@@ -268,6 +270,14 @@ impl TestChain {
 
     /// Serves the chain on a free port, on a runtime of its own whose threads are named `rpc`.
     pub fn start_server(self: &Arc<Self>, config: RpcConfig) -> TestServer {
+        self.start_tls_server(config, None)
+    }
+
+    pub fn start_tls_server(
+        self: &Arc<Self>,
+        config: RpcConfig,
+        tls: Option<Arc<mesa_rpc::ServerTls>>,
+    ) -> TestServer {
         let server = RpcServer::new(
             config,
             self.genesis.clone(),
@@ -276,6 +286,7 @@ impl TestChain {
             self.reference.clone(),
             None,
         );
+        tls.into_iter().for_each(|tls| server.set_tls(tls));
         self.servers.lock().push(server.clone());
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         listener.set_nonblocking(true).unwrap();
@@ -425,9 +436,9 @@ impl Node for TestChain {
     }
 
     fn submit(&self, transactions: &[Bytes]) -> Vec<Result<Admission, Refusal>> {
-        let (refusal, hook) = {
+        let (refusal, hook, checks_keys) = {
             let controls = self.controls.lock();
-            (controls.refusal.clone(), controls.submit_hook.clone())
+            (controls.refusal.clone(), controls.submit_hook.clone(), controls.checks_keys)
         };
         let (mut pending, view) = (self.pending.lock(), self.store.read_state(ReadLevel::Confirmed));
         let admit = |bytes: &Bytes| {
@@ -437,11 +448,25 @@ impl Node for TestChain {
             let admission =
                 Admission { id: transaction.compute_id(&self.chain_id), envelope: transaction.body.envelope };
             let Envelope { wallet, nonce, fee, .. } = admission.envelope;
-            let next_nonce = view.get_wallet(wallet).ok_or(Refusal::UnknownSigner { wallet })?.nonce;
+            let record = view.get_wallet(wallet).ok_or(Refusal::UnknownSigner { wallet })?;
+            let (next_nonce, authorization) = (record.nonce, &transaction.authorizations[0]);
+            let (public_key, signature) = (authorization.public_key, authorization.signature);
+            let check = mesa_crypto::SignatureCheck {
+                public_key,
+                signature,
+                domain: mesa_types::SigningDomain::Transaction,
+                digest: admission.id.0,
+            };
+            if checks_keys && !mesa_crypto::verify_signature(&check) {
+                return Err(Refusal::InvalidSignature);
+            }
             if nonce < next_nonce {
                 return Err(Refusal::NonceConsumed { nonce, next_nonce });
             }
-            if transaction.authorizations[0].signature == INVALID_SIGNATURE {
+            if checks_keys && public_key != record.key {
+                return Err(Refusal::UnauthorizedKey { wallet, expected: record.key, actual: public_key });
+            }
+            if signature == INVALID_SIGNATURE {
                 return Err(Refusal::InvalidSignature);
             }
             if fee == 0 {
@@ -519,7 +544,7 @@ impl Node for TestChain {
     }
 
     fn get_status(&self) -> NodeStatus {
-        NodeStatus::default()
+        NodeStatus { readiness: mesa_api::Readiness::Ready, ..NodeStatus::default() }
     }
 }
 

@@ -23,6 +23,7 @@ fn assert_archive_has_payments(network: &PaymentCluster, output_directory: &str)
     let address = format!("127.0.0.1:{}", port.base_port);
     std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("127.0.0.1:8890", &address))
         .unwrap();
+    make_node_public(&path);
     let mut command = std::process::Command::new(PROGRAM);
     command.args(["archive", "--config"]).arg(path).env("RUST_LOG", "warn");
     let mut child = mesa_testnet::spawn_child(command).unwrap();
