@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use mesa_api::limits::MAX_BATCH_TRANSACTIONS;
 use mesa_api::{BlockOutcomes, ErrorCode, Refusals, RpcError, Watermark};
+use mesa_crypto::SigningKey;
 use mesa_types::transaction::MAX_TRANSACTION_BYTES;
-use mesa_types::{ChainId, Slot};
+use mesa_types::{ChainId, Slot, WalletId};
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
@@ -113,6 +114,7 @@ pub struct ForwarderEvents {
 struct Shared {
     options: ForwarderOptions,
     chain_id: ChainId,
+    access_key: Option<(SigningKey, WalletId)>,
     start_time: Instant,
     state: Mutex<State>,
     /// Per validator, signals that it has a batch.
@@ -138,6 +140,17 @@ pub fn start_forwarder(
     chain_id: ChainId,
     options: ForwarderOptions,
 ) -> Result<(Forwarder, ForwarderEvents), ClientError> {
+    start_forwarder_with_key(addresses, chain_id, options, None)
+}
+
+/// Like [`start_forwarder`]. With a key and its wallet, each connection presents a token, and so counts against that key's
+/// limits instead of its address's.
+pub fn start_forwarder_with_key(
+    addresses: &[impl AsRef<str>],
+    chain_id: ChainId,
+    options: ForwarderOptions,
+    access_key: Option<(SigningKey, WalletId)>,
+) -> Result<(Forwarder, ForwarderEvents), ClientError> {
     if addresses.is_empty() {
         return Err(ClientError::InvalidInput("addresses is empty, expected at least one".into()));
     }
@@ -153,6 +166,7 @@ pub fn start_forwarder(
     let shared = Arc::new(Shared {
         options,
         chain_id,
+        access_key,
         start_time: Instant::now(),
         state: state.into(),
         batch_signals: addresses.iter().map(|_| Notify::new()).collect(),
@@ -262,8 +276,11 @@ impl Shared {
         loop {
             let (start_time, mut was_open) = (Instant::now(), false);
             let Err(error) = async {
-                let (mut sender, receiver) = open_stream(&address).await?;
+                let (mut sender, mut receiver) = open_stream(&address).await?;
                 sender.check_chain(self.chain_id)?;
+                if let Some((key, wallet)) = &self.access_key {
+                    sender.present_token(&mut receiver, key, *wallet).await?;
+                }
                 sender.set_early_outcomes(self.options.early_outcomes);
                 was_open = true;
                 self.update_state(|state, now| state.router.handle_connection(index, now));
@@ -406,8 +423,6 @@ impl State {
 
 #[cfg(test)]
 mod tests {
-    use mesa_types::WalletId;
-
     use super::*;
     use crate::routing::ProbeReply;
 

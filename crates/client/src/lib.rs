@@ -66,6 +66,7 @@ pub use draft::Draft;
 pub use error::ClientError;
 pub use forwarder::{
     Forwarder, ForwarderEvent, ForwarderEvents, ForwarderOptions, StreamEnding, start_forwarder,
+    start_forwarder_with_key,
 };
 pub use mesa_api as api;
 pub use orders::LocalOrders;

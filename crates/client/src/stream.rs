@@ -6,16 +6,17 @@ use std::sync::Arc;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use futures_util::SinkExt;
-use mesa_api::GenesisInfo;
 use mesa_api::limits::{MAX_BATCH_TRANSACTIONS, MAX_REQUEST_BYTES};
-use mesa_api::methods::{GetGenesis, StreamTransactions};
+use mesa_api::methods::{Authenticate, GetChallenge, GetGenesis, StreamTransactions};
 use mesa_api::{BlockOutcomes, Method, Refusals, ServerMessage, Watermark};
-use mesa_types::ChainId;
+use mesa_crypto::SigningKey;
 use mesa_types::transaction::MAX_TRANSACTION_BYTES;
+use mesa_types::{ChainId, WalletId};
 use parking_lot::Mutex;
 use tokio_tungstenite::tungstenite::Message;
 
 use crate::ClientError;
+use crate::access::sign_challenge;
 use crate::checks::{SentSequences, SentTransaction};
 use crate::connection::{
     PROBE_ID, Request, decode_probe_reply, decode_response, encode_probe, find_response_id,
@@ -34,11 +35,8 @@ const MESSAGE_TARGET_BYTES: usize = MAX_REQUEST_BYTES - 2 * MAX_TRANSACTION_BYTE
 /// that with [`Client::find_outcome`](crate::Client::find_outcome).
 pub async fn open_stream(address: &str) -> Result<(StreamSender, StreamReceiver), ClientError> {
     let (mut writer, mut reader) = open_socket(address).await?;
-    let sent = writer.send(Message::text(Request::encode(0, GetGenesis::NAME, GetGenesis {}))).await;
-    sent.map_err(|error| ClientError::from_transport(address, error))?;
-    let text = tokio::time::timeout(CONNECT_TIMEOUT, reader.read_text()).await;
-    let text = text.map_err(|error| ClientError::from_transport(address, error))??;
-    let (chain_id, sequences) = (decode_response::<GenesisInfo>(&text)?.value.chain_id, Arc::default());
+    let chain_id = call_method(address, &mut writer, &mut reader, GetGenesis {}).await?.chain_id;
+    let sequences = Arc::default();
     Ok((
         StreamSender {
             address: address.to_owned(),
@@ -49,6 +47,20 @@ pub async fn open_stream(address: &str) -> Result<(StreamSender, StreamReceiver)
         },
         StreamReceiver { reader, sequences },
     ))
+}
+
+/// Calls `method` on a socket that awaits no other message.
+async fn call_method<M: Method>(
+    address: &str,
+    writer: &mut SocketWriter,
+    reader: &mut SocketReader,
+    method: M,
+) -> Result<M::Output, ClientError> {
+    let sent = writer.send(Message::text(Request::encode(0, M::NAME, method))).await;
+    sent.map_err(|error| ClientError::from_transport(address, error))?;
+    let text = tokio::time::timeout(CONNECT_TIMEOUT, reader.read_text()).await;
+    let text = text.map_err(|error| ClientError::from_transport(address, error))??;
+    Ok(decode_response(&text)?.value)
 }
 
 /// The sending half of a submission stream.
@@ -102,6 +114,22 @@ impl StreamSender {
     pub(crate) fn check_chain(&self, expected: ChainId) -> Result<(), ClientError> {
         let (address, actual) = (self.address.clone(), self.chain_id);
         (actual == expected).then_some(()).ok_or(ClientError::WrongChain { address, expected, actual })
+    }
+
+    /// Presents a token of `key`, which `wallet` has, before the first transaction. A node without tokens is no error.
+    pub(crate) async fn present_token(
+        &mut self,
+        receiver: &mut StreamReceiver,
+        key: &SigningKey,
+        wallet: WalletId,
+    ) -> Result<(), ClientError> {
+        let (address, writer, reader) = (&self.address, &mut self.writer, &mut receiver.reader);
+        let challenge = match call_method(address, writer, reader, GetChallenge {}).await {
+            Err(error) if error.is_unsupported() => return Ok(()),
+            challenge => challenge?,
+        };
+        let tokens = vec![sign_challenge(address, challenge, self.chain_id, key, Some(wallet))?];
+        call_method(address, writer, reader, Authenticate { tokens }).await
     }
 
     async fn send_text(&mut self, text: String) -> Result<(), ClientError> {
