@@ -36,7 +36,7 @@ pub struct HistoryStoreOptions {
     pub is_writer: bool,
     /// The memory for recently read pages.
     pub cache_bytes: u64,
-    /// A writer stores a snapshot for `mesa audit` after this many blocks.
+    /// A writer stores another snapshot after this many blocks.
     pub snapshot_interval_blocks: u64,
 }
 
@@ -71,7 +71,7 @@ impl HistoryStoreOptions {
             is_writer,
             cache_bytes,
             snapshot_interval_blocks,
-            ..HistoryStoreConfig::new(Arc::new(client))
+            ..HistoryStoreConfig::new(Arc::new(client)).require_snapshot()
         })
     }
 

@@ -160,7 +160,10 @@ fn write_history(
     };
     let config = StoreConfig { scrub_bytes_per_second: 0, ..config };
     let store = ChainStore::open(directory, log, state, Some(&snapshot.sidecar), config, hooks)?;
-    let (mut missing_heights, mut next_confirmation_height) = (Vec::<RangeInclusive<u64>>::new(), 0);
+    // Skipped blocks must cost no time.
+    let first_height = index.chain.find_next_number(1)?.unwrap_or(1).min(snapshot.header.height);
+    let mut missing_heights = Vec::from_iter((first_height > 1).then(|| 1..=first_height - 1));
+    let mut next_confirmation_height = 0;
     let mut read_block = |height| {
         if let Some(ConfirmedBlock { block, result, confirmation }) = read_confirmed_block(index, height)?
             && let Some(receipts) = index.read_receipts(&result)?
@@ -178,7 +181,7 @@ fn write_history(
         missing_heights.push(first_height..=height);
         Ok(None)
     };
-    let blocks = (1..=snapshot.header.height).filter_map(|height| read_block(height).transpose());
+    let blocks = (first_height..=snapshot.header.height).filter_map(|height| read_block(height).transpose());
     let count_bytes =
         |stored: &StoredBlock| stored.block.get_payload().len() + stored.receipts.as_bytes().len();
     write_batches(blocks, count_bytes, |batch| Ok(store.backfill_blocks(batch)?))?;

@@ -87,6 +87,12 @@ impl<V: BorshSerialize + BorshDeserialize> Table<V> {
         Ok(self.open_table()?.retain(|_, _| false)?)
     }
 
+    /// Returns the lowest number from `min_number` on that a key has.
+    pub fn find_next_number(&self, min_number: u64) -> Result<Option<u64>> {
+        let table = self.open_table()?;
+        Ok(table.range((min_number, [0; 32])..)?.next().transpose()?.map(|(key, _)| key.value().0))
+    }
+
     /// Iterates downward over a table that is keyed by slot and block id, from `last_slot`.
     pub fn iter_blocks_from(&self, last_slot: Slot) -> impl Iterator<Item = Result<(Slot, BlockId, V)>> {
         let mut end = Bound::Included((last_slot.0, [u8::MAX; 32]));

@@ -177,3 +177,52 @@ fn a_backup_that_lacks_the_roots_of_later_merges_serves_the_earlier_blocks() {
     rebuilder.stepped.run_merges().unwrap();
     check_answers();
 }
+
+#[test]
+fn nothing_is_pruned_until_the_store_has_a_snapshot_that_reads_back() {
+    let (model, objects) = (ChainModel::new(110, 6), MemoryObjects::new(0));
+    let start_node = |is_writer: bool| {
+        let history_store = HistoryStoreConfig {
+            is_writer,
+            serves_reads: false,
+            snapshot_verifier: Some(|stream| {
+                std::io::copy(stream, &mut std::io::sink()).map(drop).map_err(|error| error.to_string())
+            }),
+            first_nonce: u64::from(is_writer) << 32,
+            ..objects.build_config(5)
+        };
+        let config = StoreConfig {
+            history_store: Some(history_store),
+            history_retention_blocks: (!is_writer).then_some(20),
+            snapshot_interval_blocks: 6,
+            ..build_config()
+        };
+        SteppedNode::start(&model, 0, config)
+    };
+    let (mut writer, mut node) = (start_node(true), start_node(false));
+    SteppedNode::start_writer(&model, objects.build_config(5))
+        .finalize_to(&model, 60)
+        .stepped
+        .run_sealing()
+        .unwrap();
+    node.finalize_to(&model, 70);
+    assert_eq!(poll_and_prune(&mut node), 1);
+
+    writer.finalize_to(&model, 60);
+    writer.stepped.run_sealing_step().unwrap();
+    let [name] = &objects.list_objects("snapshots")[..] else {
+        panic!("the writer has not stored one snapshot")
+    };
+    let pack_prefix = format!("blocks/{}-{0}", name.strip_prefix("snapshots/").unwrap());
+    objects.corrupt_object(&objects.list_objects(&pack_prefix)[0], 20);
+    assert_eq!(poll_and_prune(&mut node), 1);
+
+    writer.finalize_to(&model, 70).stepped.run_sealing().unwrap();
+    let height = poll_and_prune(&mut node);
+    assert!(height > 1 && objects.list_objects("snapshots").len() == 2);
+
+    writer.finalize_to(&model, 100).stepped.run_sealing().unwrap();
+    objects.0.lock().objects.retain(|name, _| !name.starts_with("snapshots"));
+    node.finalize_to(&model, 100);
+    assert_eq!(poll_and_prune(&mut node), height);
+}

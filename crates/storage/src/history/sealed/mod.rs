@@ -17,6 +17,7 @@ mod results;
 mod rollback;
 mod scrub;
 mod sealing;
+mod snapshot_check;
 pub(crate) mod snapshots;
 mod tree;
 pub(crate) mod verification;
@@ -68,6 +69,8 @@ pub(crate) struct HistoryStore {
     source_checkpoints: Option<Checkpoints>,
     /// The last first height of a gap that this writer has asked its peers for.
     refetched_height: AtomicU64,
+    /// The height of the last stored snapshot, or 0, if none up to it permits a pruning.
+    unusable_snapshot_height: Mutex<Option<u64>>,
     failure_count: AtomicU64,
     warning_time: Mutex<Option<Instant>>,
 }
@@ -106,6 +109,7 @@ impl HistoryStore {
             links: LinkCache::new(),
             earlier_catalogs: Cache::new(CACHED_CATALOG_COUNT),
             refetched_height: AtomicU64::default(),
+            unusable_snapshot_height: Mutex::default(),
             failure_count: AtomicU64::default(),
             warning_time: Mutex::default(),
         })

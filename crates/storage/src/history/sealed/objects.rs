@@ -61,6 +61,8 @@ pub struct HistoryStoreConfig {
     pub volume_index_entries: usize,
     /// A writer stores a snapshot after this many blocks.
     pub snapshot_interval_blocks: u64,
+    /// With it, a block is pruned only while the store has a snapshot that it has accepted.
+    pub snapshot_verifier: Option<SnapshotStreamVerifier>,
     /// The uncompressed length at which a page ends.
     pub page_bytes: usize,
     /// The length at which an object ends.
@@ -75,11 +77,21 @@ pub struct HistoryStoreConfig {
     pub first_nonce: u64,
 }
 
+/// Checks the encoding of a snapshot against the state hash in its header.
+pub(super) type SnapshotStreamVerifier = fn(&mut dyn std::io::Read) -> Result<(), String>;
+
 impl HistoryStoreConfig {
     /// The default of `cache_bytes`.
     pub const DEFAULT_CACHE_BYTES: u64 = 256 << 20;
     /// A day at 10 ms slots.
     pub const DEFAULT_SNAPSHOT_INTERVAL_BLOCKS: u64 = 8_640_000;
+
+    /// Makes pruning wait for a snapshot in the store that the auditor has verified.
+    pub fn require_snapshot(self) -> Self {
+        let verify_stream: SnapshotStreamVerifier =
+            |stream| mesa_auditor::verify_snapshot(stream).map(drop).map_err(|error| error.to_string());
+        Self { snapshot_verifier: Some(verify_stream), ..self }
+    }
 
     /// Returns the settings of a node that only serves reads from `objects`.
     pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
@@ -96,6 +108,7 @@ impl HistoryStoreConfig {
             volume_blocks: 16_384,
             volume_index_entries: 1 << 23,
             snapshot_interval_blocks: Self::DEFAULT_SNAPSHOT_INTERVAL_BLOCKS,
+            snapshot_verifier: None,
             page_bytes: 16 << 10,
             pack_bytes: 4 << 20,
             cache_bytes: Self::DEFAULT_CACHE_BYTES,

@@ -1,4 +1,5 @@
-//! The snapshots in a history store, from which `mesa audit` replays ranges of blocks in parallel.
+//! The snapshots in a history store, from which `mesa audit` replays ranges of blocks in parallel, and a lost state
+//! can be restored.
 
 use std::io::{self, ErrorKind, Read};
 use std::path::Path;
@@ -13,7 +14,7 @@ use crate::error::{IoContext, Result};
 use crate::files::Metadata;
 use crate::workers::Shared;
 
-const SNAPSHOT_PREFIX: &str = "snapshots";
+pub(super) const SNAPSHOT_PREFIX: &str = "snapshots";
 
 /// The key of each leaf is its offset in the snapshot's encoding.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -31,9 +32,11 @@ fn format_snapshot_name(height: u64) -> String {
 }
 
 impl HistoryStore {
-    /// Copies the node's newest snapshot if one is due. None is due below `next_height`, which the call updates.
+    /// Copies the node's newest snapshot if one is due. It tries each once, for which it updates `next_height`.
     pub fn store_snapshot(&self, shared: &Shared, next_height: &mut u64) -> Result<()> {
         let (config, heights) = (self.get_config(), shared.directory.list_snapshot_heights()?);
+        let unusable_height = *self.unusable_snapshot_height.lock();
+        // Before the first volume, nothing shows that the store is this chain's.
         let is_linked = self.linked.lock().1 > 0;
         let Some(&height) = heights.first().filter(|height| is_linked && **height >= *next_height) else {
             return Ok(());
@@ -41,11 +44,13 @@ impl HistoryStore {
         // A substitute for the store must get no snapshot.
         self.load_catalog()?;
         let last_height = self.pages.list_numbers(SNAPSHOT_PREFIX)?.pop().unwrap_or(0);
-        *next_height = last_height.saturating_add(config.snapshot_interval_blocks.max(1));
-        if height < *next_height {
+        let interval =
+            if unusable_height == Some(last_height) { 1 } else { config.snapshot_interval_blocks.max(1) };
+        if height < last_height.saturating_add(interval) {
+            // A pruning may soon turn out to need this one.
+            *next_height = height + u64::from(last_height > 0 || config.snapshot_verifier.is_none());
             return Ok(());
         }
-        // A failed attempt is repeated only with a later snapshot.
         *next_height = height + 1;
         let content = SnapshotContent::open_direct(&shared.directory.get_snapshot_path(height))?;
         let (prefix, length) = (self.pages.create_block_prefix(&(height..height)), content.get_length());
@@ -83,10 +88,20 @@ impl SealedSnapshots {
 
     /// Returns the specification's encoding of the snapshot at `height`.
     pub fn open_snapshot(&self, height: u64) -> Result<impl Read + Send> {
+        self.0.open_snapshot(height)
+    }
+}
+
+impl PageStore {
+    pub(super) fn read_snapshot_root(&self, height: u64) -> Result<bytes::Bytes> {
         let name = format_snapshot_name(height);
-        let bytes = self.0.config.objects.read_object(&name, None).add_context("read", Path::new(&name))?;
+        self.config.objects.read_object(&name, None).add_context("read", Path::new(&name))
+    }
+
+    pub(super) fn open_snapshot(&self, height: u64) -> Result<impl Read + Send> {
+        let (name, bytes) = (format_snapshot_name(height), self.read_snapshot_root(height)?);
         let SnapshotTree { root, length } = SnapshotTree::decode_framed(&bytes, Path::new(&name))?;
-        Ok(TreeStream { cursor: TreeCursor::open_sequential(&self.0, root), offset: 0 }.take(length))
+        Ok(TreeStream { cursor: TreeCursor::open_sequential(self, root), offset: 0 }.take(length))
     }
 }
 

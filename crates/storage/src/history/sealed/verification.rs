@@ -13,6 +13,7 @@ use super::catalog::Catalog;
 use super::confirmations::ConfirmationCheck;
 use super::scrub::ScrubProgress;
 use super::sealing::WrittenVolume;
+use super::snapshot_check::SnapshotCheck;
 use super::tree::TreeCursor;
 use super::{HistoryStore, POLL_INTERVAL};
 use crate::error::{Result, StorageError};
@@ -53,6 +54,7 @@ pub(crate) struct VerifierState {
     damaged_height: Option<u64>,
     unconfirmed_volume: Option<WrittenVolume>,
     scrub: ScrubProgress,
+    snapshots: SnapshotCheck,
     /// On an ended chain, the lowest shared checkpoint that this process has looked up.
     lowest_checkpoint_height: Option<u64>,
 }
@@ -79,6 +81,11 @@ impl<'a> StoreVerifier<'a> {
         let (linked_height, catalog) =
             self.link_catalog().inspect_err(|_| history.set_sealed_heights(ReadBack::default()))?;
         let config = store.get_config();
+        // Validators wait for the snapshot, also if the writer itself prunes nothing.
+        let snapshot_result = match config.is_writer {
+            true => self.ensure_snapshot(&catalog, linked_height),
+            false => Ok(()),
+        };
         let mut read_result = match config.limits_pruning {
             true => self.verify_expired_blocks(&catalog, linked_height, start_time),
             false => {
@@ -100,7 +107,30 @@ impl<'a> StoreVerifier<'a> {
         let has_sealed = self.seals_volumes
             && store.seal_volume(self.shared, &catalog, &mut self.state.unconfirmed_volume)?;
         let has_derived = config.is_chain_ended && self.derive_checkpoints()?;
-        Ok(read_result? || has_sealed || has_derived)
+        snapshot_result.and(Ok(read_result? || has_sealed || has_derived))
+    }
+
+    /// Whether the store has a verified snapshot from which its blocks have no gap.
+    fn has_snapshot(&mut self, catalog: &Catalog, linked_height: u64) -> Result<bool> {
+        let (store, shared, mut check) = (self.store, self.shared, std::mem::take(&mut self.state.snapshots));
+        let min_height = catalog.iter_gaps().map(|gap| gap.heights.end - 1).max().unwrap_or(0);
+        let result = check.has_snapshot(store, shared, min_height, |height| {
+            match shared.find_own_result_hash(height) {
+                None if height <= linked_height => self.read_stored_result_hash(catalog, height).map(Some),
+                own_hash => Ok(own_hash),
+            }
+        });
+        self.state.snapshots = check;
+        result
+    }
+
+    /// Has this writer store a snapshot, unless the store has a usable one.
+    fn ensure_snapshot(&mut self, catalog: &Catalog, linked_height: u64) -> Result<()> {
+        // While `storage-seal` runs, `storage-upload` does too.
+        match !self.has_snapshot(catalog, linked_height)? && self.seals_volumes {
+            true => self.store.store_snapshot(self.shared, &mut 0),
+            false => Ok(()),
+        }
     }
 
     /// Returns whether more of an ended chain's shared checkpoints may be absent.
@@ -250,6 +280,10 @@ impl<'a> StoreVerifier<'a> {
             shared.get_history_height(),
         )?;
         let Some(heights) = expired else { return Ok(false) };
+        if !self.has_snapshot(catalog, linked_height)? {
+            let reason = "it has no verified snapshot, so nothing is pruned until a writer stores one";
+            return Err(StorageError::from_corruption(Path::new("the history store"), reason));
+        }
         let segment = catalog.find_segment(heights.start)?;
         let Range { start, end } = intersect_ranges(&heights, &segment.heights);
         if segment.is_gap() {
