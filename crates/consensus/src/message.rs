@@ -15,8 +15,6 @@ use crate::suspicion::Suspicion;
 
 /// The first byte of every encoded message list, proposal and safety state.
 pub const FORMAT_VERSION: u8 = 1;
-/// The number of [`Message`] variants in release ff3b092f.
-const RELEASED_TAG_COUNT: u8 = 16;
 
 /// Why bytes could not be decoded.
 #[derive(Debug, thiserror::Error)]
@@ -116,14 +114,6 @@ impl Message {
     /// Encodes `messages` as one frame.
     pub fn encode_list(messages: &[Self]) -> Bytes {
         encode(&(FORMAT_VERSION, messages)).into()
-    }
-
-    /// Encodes `messages` as at most two frames. Release ff3b092f discards a whole frame that has a later variant, so
-    /// those get the second one.
-    pub fn encode_frames(messages: Vec<Self>) -> impl Iterator<Item = Bytes> {
-        let is_released = |message: &Self| encode(message)[0] < RELEASED_TAG_COUNT;
-        let lists: [Vec<_>; 2] = messages.into_iter().partition(is_released).into();
-        lists.into_iter().filter(|list| !list.is_empty()).map(|list| Self::encode_list(&list))
     }
 
     /// Decodes a frame of [`Message::encode_list`].
