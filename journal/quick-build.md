@@ -6,7 +6,7 @@ Each row is one run on a shared AMD EPYC machine with a load average of 40 to 60
 
 | Profile | CPU minutes of the build | The demo's confirmations, ms | Its CPU seconds |
 | --- | --- | --- | --- |
-| Release | See below | 9 to 11 | 3 |
+| Release | 43.5 | 9 to 11 | 3 |
 | `opt-level = 1` everywhere, without LTO | 22.7 | | |
 | `opt-level = 0`, with only the cryptography optimized | 10.2 | 54 to 111 | 14 |
 | **The same, and `opt-level = 1` for the nine crates that every block runs** | About 12 | 29 to 49 | 12 |

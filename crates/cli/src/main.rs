@@ -16,13 +16,17 @@ use mesa_gateway::Role;
 
 use crate::output::OutputFormat;
 
+const UNOPTIMIZED_NOTICE: &str =
+    "this build is not optimized; deploy and measure one without --profile quick";
+
 /// The backends depend on the CPU, so they are determined at run time.
 static VERSION_TEXT: LazyLock<String> = LazyLock::new(|| {
     format!(
-        "{}\nprimary signature backend: {}\nauditor signature backend: {}",
+        "{}\nprimary signature backend: {}\nauditor signature backend: {}{}",
         env!("CARGO_PKG_VERSION"),
         mesa_crypto::get_backend_name(),
-        mesa_auditor::get_backend_name()
+        mesa_auditor::get_backend_name(),
+        if cfg!(unoptimized) { format!("\n{UNOPTIMIZED_NOTICE}") } else { String::new() }
     )
 });
 
@@ -125,6 +129,14 @@ enum Command {
 }
 
 fn run_command(command: Command, output: OutputFormat) -> anyhow::Result<()> {
+    if cfg!(unoptimized)
+        && matches!(
+            command,
+            Command::Validator(_) | Command::Gateway(_) | Command::Archive(_) | Command::Bench(_)
+        )
+    {
+        output::print_diagnostic(format_args!("warning: {UNOPTIMIZED_NOTICE}"));
+    }
     match command {
         // Operators
         Command::Demo(arguments) => commands::demo::run_command(arguments, output),
