@@ -18,7 +18,7 @@ use crate::receipts::Receipts;
 use crate::records::Global;
 use crate::segments::{StateUpdate, SubtreeRoots};
 use crate::signatures::Verifier;
-use crate::snapshot::{self, SnapshotError};
+use crate::snapshot::{self, PreloadedTables, SnapshotError};
 use crate::state::{Settings, State, StateChanges, TableChanges};
 
 use crate::{Hash, hash_parts, programs};
@@ -157,7 +157,17 @@ pub struct Auditor {
 impl Auditor {
     /// Loads a snapshot with the checks of [`verify_snapshot`](crate::verify_snapshot). Its block counts as finalized.
     pub fn load_snapshot(reader: impl Read) -> Result<Self, SnapshotError> {
-        let (head, state, commitment) = snapshot::load_state(reader)?;
+        Self::load_state(reader, None)
+    }
+
+    /// Loads a snapshot whose wallets and accounts are `tables`, and which `reader` has without those and their lengths. It
+    /// checks the state hash, but the invariants only for a genesis: the caller must know that the state is confirmed.
+    pub fn load_confirmed_state(reader: impl Read, tables: PreloadedTables) -> Result<Self, SnapshotError> {
+        Self::load_state(reader, Some(tables))
+    }
+
+    fn load_state(reader: impl Read, tables: Option<PreloadedTables>) -> Result<Self, SnapshotError> {
+        let (head, state, commitment) = snapshot::load_state(reader, tables)?;
         let (summaries, history) = (Summaries::from_state(&state), History::from_state(&state));
         Ok(Self {
             head_id: head.block_id,

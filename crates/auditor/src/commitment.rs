@@ -95,10 +95,17 @@ impl TableTree {
 
     pub fn from_compact_table<T: Compactable>(records: &CompactColumn<T>) -> Self {
         let (length, group_length) = (records.get_length(), get_group_length::<T>());
+        let nodes =
+            build_column(length.div_ceil(group_length), T::MAX_COUNT / group_length, |start, nodes| {
+                hash_groups(nodes, records, start, nodes.len(), |index| index)
+            });
+        Self::from_group_nodes::<T>(nodes, length)
+    }
+
+    /// `leaves` has the node above each group of a compact table of `length` records.
+    pub fn from_group_nodes<T: Compactable>(leaves: Column<Hash>, length: usize) -> Self {
+        let group_length = get_group_length::<T>();
         let (max_count, level_count) = (T::MAX_COUNT / group_length, DEPTH - group_length.ilog(4) as usize);
-        let leaves = build_column(length.div_ceil(group_length), max_count, |start, nodes| {
-            hash_groups(nodes, records, start, nodes.len(), |index| index)
-        });
         Self { tree: Tree::from_leaves(&leaves, max_count, level_count), leaves, length }
     }
 
@@ -217,7 +224,8 @@ pub struct Commitment {
 }
 
 impl Commitment {
-    pub fn from_state(state: &State) -> Self {
+    /// `wallets` and `accounts` are the trees of those tables of `state`.
+    pub fn from_state(state: &State, wallets: TableTree, accounts: TableTree) -> Self {
         let books: Vec<BookTrees> = state.books.iter().map(BookTrees::from_book).collect();
         let market_leaves: Vec<Hash> = books
             .iter()
@@ -235,11 +243,7 @@ impl Commitment {
             books,
             market_leaves,
         };
-        Self {
-            wallets: TableTree::from_compact_table(state.wallets.get_storage()).into(),
-            accounts: TableTree::from_compact_table(state.accounts.get_storage()).into(),
-            minor: minor.into(),
-        }
+        Self { wallets: wallets.into(), accounts: accounts.into(), minor: minor.into() }
     }
 
     /// Follows `state` after `changes` were either applied or reverted.

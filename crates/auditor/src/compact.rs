@@ -15,7 +15,7 @@ use crate::table::Storage;
 use crate::vacancy_set::VacancySet;
 
 /// A record with a compact form. The zeroed form is that of the zeroed record.
-pub trait Compactable: Record {
+pub trait Compactable: Record + Send {
     type Compact: Pod + Send + Sync;
     /// Returns `None` unless `expand_record` can restore every byte.
     fn compact_record(&self) -> Option<Self::Compact>;
@@ -121,12 +121,17 @@ impl<T: Compactable> CompactColumn<T> {
         }
     }
 
-    /// Appends `count` zeroed records. It takes their page faults on the rayon pool, because those cost more than a copy.
-    pub fn append_prefaulted(&mut self, count: usize) -> io::Result<()> {
+    /// Appends `count` zeroed records, and returns their compact forms. None may get an overflow index.
+    pub fn append_items(&mut self, count: usize) -> io::Result<&mut [T::Compact]> {
         let start = self.items.len();
         self.items.try_resize(start + count)?;
+        Ok(&mut self.items[start..])
+    }
+
+    /// Appends `count` zeroed records. It takes their page faults on the rayon pool, because those cost more than a copy.
+    pub fn append_prefaulted(&mut self, count: usize) -> io::Result<()> {
         let pages =
-            bytemuck::cast_slice_mut::<_, u8>(&mut self.items[start..]).par_chunks_mut(HUGE_PAGE_BYTES);
+            bytemuck::cast_slice_mut::<_, u8>(self.append_items(count)?).par_chunks_mut(HUGE_PAGE_BYTES);
         pages.for_each(|page| page.iter_mut().step_by(4096).for_each(|byte| *byte = 0));
         Ok(())
     }

@@ -76,7 +76,7 @@ pub use signatures::{
     SignedDigest, get_backend_name, get_false_batch_failure_count, verify_signatures,
     verify_signatures_with_library,
 };
-pub use snapshot::{InvariantScan, SnapshotError, verify_snapshot};
+pub use snapshot::{InvariantScan, PreloadedTables, RecordSink, SnapshotError, verify_snapshot};
 pub use state::{RecordChange, Settings, Table, TableChanges};
 pub use validators::{
     Approval, BlsIdentity, CapacityApproval, CapacityChange, ChangeApproval, Governance, Member,

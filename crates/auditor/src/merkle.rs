@@ -165,9 +165,13 @@ pub fn compute_root(nodes: &[Hash], level_count: usize) -> Hash {
     if level_count == 0 {
         return nodes.first().copied().unwrap_or(ZERO);
     }
+    compute_root(&compute_parents(nodes), level_count - 1)
+}
+
+pub fn compute_parents(nodes: &[Hash]) -> Vec<Hash> {
     let mut parents = vec![ZERO; nodes.len().div_ceil(4)];
     hash_nodes(&mut parents, nodes, nodes.len().div_ceil(4), |index| index);
-    compute_root(&parents, level_count - 1)
+    parents
 }
 
 /// Fills a new column on the rayon pool. `fill` receives the index of a chunk's first item, and the chunk.

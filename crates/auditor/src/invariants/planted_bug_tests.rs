@@ -73,7 +73,7 @@ impl Case {
     }
 
     fn find_violation(&self, run: impl FnOnce(&mut State, &mut CheckedBlock) -> Receipts) -> Option<u8> {
-        let (_, mut state, _) = load_state(&self.chain.write_snapshot()[..]).unwrap();
+        let (_, mut state, _) = load_state(&self.chain.write_snapshot()[..], None).unwrap();
         state.genesis = self.chain.auditor.state.genesis.clone();
         let (mut summaries, mut history) = (Summaries::from_state(&state), History::from_state(&state));
         let receipts = run(&mut state, &mut self.chain.check_entries(&self.entries));

@@ -34,7 +34,7 @@ fn find_violation(
         Draft { signers: vec![(3, key_seed)], ..chain.draft_transaction(3, extra_instruction) },
     ];
     let block = chain.check_entries(&drafts.map(|draft| chain.sign_draft(&draft)));
-    let (_, mut state, _) = load_state(&chain.write_snapshot()[..]).unwrap();
+    let (_, mut state, _) = load_state(&chain.write_snapshot()[..], None).unwrap();
     let (mut summaries, mut history) = (Summaries::from_state(&state), History::from_state(&state));
     let mut receipts = run_block(&mut state, &block, None);
     corrupt(&mut state, &mut receipts);

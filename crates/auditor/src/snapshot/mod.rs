@@ -12,6 +12,7 @@ macro_rules! ensure_format {
 mod account_lists;
 mod log_scan;
 mod piecewise_scan;
+mod preload;
 mod scan;
 mod wallet_set;
 
@@ -23,7 +24,9 @@ use bytemuck::Pod;
 use crate::acceptance_filter::AcceptanceFilter;
 use crate::auditor::Head;
 use crate::column::{Column, map_address_space};
-use crate::commitment::{Commit, Commitment, EMPTY_COMMIT, encode_commit, hash_market, hash_state, is_leaf};
+use crate::commitment::{
+    Commit, Commitment, EMPTY_COMMIT, TableTree, encode_commit, hash_market, hash_state, is_leaf,
+};
 use crate::compact::{CompactColumn, Compactable};
 use crate::extensions::{EXTENSION_TABLES, Extensions, TableSource};
 use crate::indexes::{Counts, iter_payer_wallets};
@@ -39,6 +42,8 @@ use crate::table::LoggedTable;
 use crate::validators::Governance;
 use crate::{Hash, ZERO};
 pub use piecewise_scan::InvariantScan;
+use preload::HashedTable;
+pub use preload::{PreloadedTables, RecordSink};
 use scan::Scan;
 
 const MAGIC: [u8; 8] = *b"MESASNAP";
@@ -130,7 +135,7 @@ impl<R: Read> Source<R> {
     }
 
     /// Reads wallets or accounts. It proceeds in steps so that a false length commits little memory.
-    fn read_compact_table<T: Compactable>(&mut self) -> Result<CompactColumn<T>, SnapshotError> {
+    fn read_hashed_table<T: Compactable>(&mut self) -> Result<HashedTable<T>, SnapshotError> {
         let (length, mut records) = (self.read_length(MAX_TABLE_LENGTH)?, CompactColumn::create_empty());
         let mut buffer = vec![T::zeroed(); length.min(CHUNK_LENGTH)];
         for start in (0..length).step_by(CHUNK_LENGTH) {
@@ -141,7 +146,7 @@ impl<R: Read> Source<R> {
             self.read_records(chunk)?;
             (start..).zip(chunk).for_each(|(index, record)| records.set_record(index, record));
         }
-        Ok(records)
+        Ok(HashedTable { tree: TableTree::from_compact_table(&records), records })
     }
 
     /// Passes a table to `visit` in chunks and returns its commit.
@@ -323,21 +328,35 @@ pub fn verify_snapshot(reader: impl Read) -> Result<Head, SnapshotError> {
     Ok(head)
 }
 
-/// Loads a snapshot with the same checks as [`verify_snapshot`], hashing on the rayon pool.
-pub(crate) fn load_state(reader: impl Read) -> Result<(Head, State, Commitment), SnapshotError> {
+/// Loads a snapshot with the same checks as [`verify_snapshot`], hashing on the rayon pool. With `preloaded` tables, which
+/// `reader` omits, it scans only the markets unless the state is a genesis.
+pub(crate) fn load_state(
+    reader: impl Read,
+    preloaded: Option<PreloadedTables>,
+) -> Result<(Head, State, Commitment), SnapshotError> {
     // A small table reserves its address space only when it grows, inside a block, where a refusal would abort.
     drop(map_address_space(PROBED_ADDRESS_BYTES)?);
     let mut source = Source(reader);
     let (version, head, global) = source.read_header()?;
-    let wallets = LoggedTable::new(source.read_compact_table()?);
-    let accounts = LoggedTable::new(source.read_compact_table()?);
+    let is_scanned = preloaded.is_none() || head.height == 0;
+    let PreloadedTables { wallets, accounts } = match preloaded {
+        Some(tables) => tables,
+        None => {
+            PreloadedTables { wallets: source.read_hashed_table()?, accounts: source.read_hashed_table()? }
+        }
+    };
+    let trees = (wallets.tree, accounts.tree);
+    let (wallets, accounts) = (LoggedTable::new(wallets.records), LoggedTable::new(accounts.records));
     let assets = LoggedTable::new(source.read_table(MAX_ASSETS)?);
     let holds = LoggedTable::new(source.read_table(MAX_TABLE_LENGTH)?);
     let markets = LoggedTable::new(source.read_table(MAX_MARKETS)?);
     let mut scan = Scan::new(global, head.slot);
     // A book must be valid before it is indexed, and so before the state hash is known.
     let to_malformed = |error: SnapshotError| SnapshotError::Malformed(error.to_string());
-    scan.visit_wallets(wallets.iter_records()).map_err(to_malformed)?;
+    match is_scanned {
+        true => scan.visit_wallets(wallets.iter_records()).map_err(to_malformed)?,
+        false => scan.skip_wallets(wallets.iter_records().len() as u32),
+    }
     let mut books = Vec::new();
     for (id, market) in markets.iter().enumerate() {
         let (seats, orders) = (source.read_table(MAX_TABLE_LENGTH)?, source.read_table(MAX_TABLE_LENGTH)?);
@@ -369,25 +388,27 @@ pub(crate) fn load_state(reader: impl Read) -> Result<(Head, State, Commitment),
         payment_index: PaymentIndex::create_empty(),
         acceptance_filter: AcceptanceFilter::default(),
     };
-    let (scan_result, commitment) = rayon::join(
-        || {
-            scan.visit_accounts(state.accounts.iter_records())
-                .and_then(|()| scan.visit_holds(state.holds.iter().copied()))
-        },
-        || Commitment::from_state(&state),
-    );
+    let commitment = Commitment::from_state(&state, trees.0, trees.1);
     check_state_hash(&head, commitment.compute_state_hash(&global))?;
-    scan_result?;
+    if is_scanned {
+        finish_scan(scan, &state)?;
+    }
+    (state.payment_index, state.acceptance_filter) =
+        (PaymentIndex::from_tables(&state.extensions), AcceptanceFilter::from_state(&state));
+    Ok((head, state, commitment))
+}
+
+/// `scan` has visited the wallets and the markets of `state`.
+fn finish_scan(mut scan: Scan, state: &State) -> Result<(), SnapshotError> {
+    scan.visit_accounts(state.accounts.iter_records())?;
+    scan.visit_holds(state.holds.iter().copied())?;
     scan.visit_policies(state.policies.iter().copied())?;
     scan.visit_trade_sequences(state.trade_sequences.iter().copied())?;
     for table in EXTENSION_TABLES {
         let view = state.view_table(table);
         scan.visit_extension(table, &view.encode_records(0..view.get_length()))?;
     }
-    scan.check_totals(&state.assets)?;
-    (state.payment_index, state.acceptance_filter) =
-        (PaymentIndex::from_tables(&state.extensions), AcceptanceFilter::from_state(&state));
-    Ok((head, state, commitment))
+    scan.check_totals(&state.assets)
 }
 
 pub(crate) fn write_state(mut writer: impl Write, head: &Head, state: &State) -> io::Result<()> {

@@ -116,6 +116,11 @@ impl Scan {
         Ok(())
     }
 
+    /// Replaces the visit of the wallets. Only the markets may be visited afterwards.
+    pub fn skip_wallets(&mut self, wallet_count: u32) {
+        self.wallet_count = wallet_count;
+    }
+
     pub fn visit_accounts(&mut self, accounts: impl Iterator<Item = Account>) -> Result<(), SnapshotError> {
         for account in accounts {
             let (id, Account { wallet, asset, balance, held, previous_account, status }) =

@@ -131,3 +131,49 @@ fn small_snapshot_is_refused_under_an_address_space_limit() {
         assert!(String::from_utf8_lossy(&output.stdout).contains("ok. 1 passed"), "{output:?}");
     }
 }
+
+/// Loads `snapshot` as a start does, and passes the pieces in descending order. Each is given to `change_piece` first.
+fn load_in_pieces(snapshot: &[u8], change_piece: impl Fn(&mut [u8])) -> Result<Auditor, SnapshotError> {
+    let mut rest = &snapshot[212..];
+    let tables = [80, 32].map(|record_size| {
+        let length = u32::from_le_bytes(rest.split_off(..4).unwrap().try_into().unwrap()) as usize;
+        (length, record_size, rest.split_off(..length * record_size).unwrap())
+    });
+    let read_records = |sinks: [mesa_auditor::RecordSink<'_>; 2]| {
+        for (sink, (_, record_size, bytes)) in sinks.into_iter().zip(tables) {
+            for (index, mut piece) in bytes.chunks(8192 * record_size).map(<[u8]>::to_vec).enumerate().rev() {
+                change_piece(&mut piece);
+                sink(8192 * index, &piece);
+            }
+        }
+    };
+    let tables = mesa_auditor::PreloadedTables::load(tables.map(|table| table.0), read_records)?.0;
+    Auditor::load_confirmed_state(&[&snapshot[..212], rest].concat()[..], tables)
+}
+
+#[test]
+fn a_state_that_is_loaded_in_pieces_has_the_same_records_and_hash() {
+    for snapshot in [build_busy_chain().write_snapshot(), build_snapshot(&vec![derive_key(0); 20_001], 3, 1)]
+    {
+        let mut actual = Vec::new();
+        load_in_pieces(&snapshot, |_| ()).unwrap().write_snapshot(&mut actual).unwrap();
+        assert!(actual == snapshot);
+        assert!(matches!(
+            load_in_pieces(&snapshot, |piece| piece[9] ^= 1),
+            Err(SnapshotError::StateHash { .. })
+        ));
+    }
+}
+
+#[test]
+fn a_result_lists_a_root_for_each_subtree_of_a_large_table() {
+    let snapshot = build_snapshot(&vec![derive_key(0); 350_000], 3, 1);
+    let mut auditor = load_in_pieces(&snapshot, |_| ()).unwrap();
+    let (header, payload) = build_block(&auditor.get_head(), 1, &[]);
+    let result =
+        auditor.execute_block(&auditor.get_checker().check_block(&header, &payload).unwrap()).unwrap();
+    let (subtrees, accounts) = (result.get_state_update().subtrees, auditor.get_table_bytes(Table::Accounts));
+    let compute_root = |records| mesa_auditor::segments::compute_subtree_root(32, records, 10);
+    assert_eq!(subtrees.tables[..2], [(0, 350_000), (1, 1_050_000)]);
+    assert_eq!(subtrees.roots[1..3], Vec::from_iter(accounts.chunks(32 << 20).map(compute_root)));
+}
