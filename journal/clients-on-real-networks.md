@@ -44,3 +44,5 @@ A call that was cancelled between signing and sending kept its nonce, as if its 
 | --- | --- | --- |
 | The payment after 5,000 calls with a deadline of 1 s | 24.7 s | 0.35 s |
 | Median at 200 calls a second, a tenth cancelled within 50 ms | 8.3 s | 0.33 s, as without cancellations |
+
+In Rust, a dropped future cannot start a task, so the next caller that has signed a later nonce sends those `noop`s. A call that is dropped while it waits for a connection still leaves its gap to the node's report.

@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use crate::access::Keyring;
 use crate::chain_selection::{Answers, SelectedChain};
 use crate::checks::{check_response, require};
-use crate::failover::{Endpoints, RETRY_DELAY, compute_deadline, select_error};
+use crate::failover::{Endpoints, compute_deadline, select_error};
 use crate::item_limit::ItemLimit;
 use crate::predecessor::OldArchives;
 use crate::response_signers::ResponseSigners;
@@ -52,7 +52,7 @@ pub struct ClientOptions {
     pub requires_proofs: bool,
     /// The longest wait for one validator's response. Where 96 slots exceed 5 s, a validator may hold a read for
     /// that long, so reads wait longer by the difference. A request to an unresponsive validator is also sent to
-    /// the next one much sooner.
+    /// the next one much sooner. The download of a large message does not count.
     pub request_timeout: Duration,
     /// How long a call is retried. Each validator is tried at least once.
     pub retry_timeout: Duration,
@@ -124,7 +124,8 @@ impl Drop for Shared {
 }
 
 impl Client {
-    /// Connects to the first of `addresses` that answers and serves the chain of [`ClientOptions::chain_id`].
+    /// Connects to the first of `addresses` that answers and serves the chain of [`ClientOptions::chain_id`]. It
+    /// retries for [`ClientOptions::retry_timeout`] while a node is busy.
     pub async fn connect(addresses: &[impl AsRef<str>], options: ClientOptions) -> Result<Self, ClientError> {
         let chain = options.chain_id.map(|chain_id| SelectedChain { chain_id, tip: None });
         Self::connect_to_chain(addresses, options, chain, Arc::default()).await
@@ -138,23 +139,15 @@ impl Client {
         keyring: Arc<Keyring>,
     ) -> Result<Self, ClientError> {
         let endpoints = Endpoints::new(addresses, options.request_timeout, keyring)?;
-        let (chain, answers) = match chain {
-            Some(chain) => (chain, Answers::new()),
-            None => endpoints.select_chain(&options).await?,
+        let deadline = compute_deadline(options.retry_timeout);
+        let (index, chain, sets, genesis) = loop {
+            match Self::open_first_endpoint(&endpoints, &options, chain).await {
+                Err(_) if endpoints.has_busy_node() && Instant::now() < deadline => {
+                    endpoints.wait_for_retry(deadline).await
+                }
+                result => break result?,
+            }
         };
-        let (candidates, answers) = (&endpoints, &answers);
-        let open_endpoint = |index| async move {
-            let answer = match answers.get(&index) {
-                Some(answer) => answer.clone(),
-                None => candidates.fetch_genesis(index).await?,
-            };
-            let connection = candidates.adopt_connection(index, chain, &answer)?;
-            Ok((
-                KnownSets::start(&answer.info, &connection, options.trusted_set, chain.tip).await?,
-                answer.info,
-            ))
-        };
-        let (index, (sets, genesis)) = endpoints.race_attempts(0, open_endpoint).await?;
         // The others may lack the trusted set.
         endpoints.close_other_connections(index);
         let (slot_reading, slot_read_lock, old_archives, subscription_sockets) = Default::default();
@@ -173,6 +166,32 @@ impl Client {
             slot_read_lock,
         };
         Ok(Self(Arc::new(shared)))
+    }
+
+    /// Returns the index of the first node that serves the chain, with that chain, its sets and its genesis.
+    async fn open_first_endpoint(
+        endpoints: &Endpoints,
+        options: &ClientOptions,
+        chain: Option<SelectedChain>,
+    ) -> Result<(usize, SelectedChain, KnownSets, GenesisInfo), ClientError> {
+        let (chain, answers) = match chain {
+            Some(chain) => (chain, Answers::new()),
+            None => endpoints.select_chain(options).await?,
+        };
+        let answers = &answers;
+        let open_endpoint = |index| async move {
+            let answer = match answers.get(&index) {
+                Some(answer) => answer.clone(),
+                None => endpoints.fetch_genesis(index).await?,
+            };
+            let connection = endpoints.adopt_connection(index, chain, &answer)?;
+            Ok((
+                KnownSets::start(&answer.info, &connection, options.trusted_set, chain.tip).await?,
+                answer.info,
+            ))
+        };
+        let (index, (sets, genesis)) = endpoints.race_attempts(0, open_endpoint).await?;
+        Ok((index, chain, sets, genesis))
     }
 
     /// Returns a client of the node at `address` alone, with this client's chain, keys and other options. This client's
@@ -392,7 +411,7 @@ impl Client {
                         && !is_final(&error)
                         && Instant::now() < deadline =>
                 {
-                    tokio::time::sleep(RETRY_DELAY).await
+                    self.0.endpoints.wait_for_retry(deadline).await
                 }
                 result => return result,
             }
@@ -429,7 +448,7 @@ impl Client {
             {
                 return Err(select_error(errors));
             }
-            tokio::time::sleep(RETRY_DELAY).await;
+            endpoints.wait_for_retry(deadline).await;
         }
     }
 

@@ -13,7 +13,7 @@ use mesa_types::{Hash, Slot};
 use parking_lot::Mutex;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 use tokio_tungstenite::tungstenite::{Message, Utf8Bytes};
 
@@ -21,6 +21,7 @@ use crate::ClientError;
 use crate::access::{Authenticator, TokenScope, Transport};
 use crate::response_signers::ResponseSigners;
 use crate::routing::ProbeReply;
+use crate::socket::transfer_meter::TransferMeter;
 use crate::socket::{SocketReader, SocketWriter, open_socket};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(130);
@@ -30,16 +31,12 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// A probe's timeout is this plus the duration of the handshake, which is at least two round trips.
 const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(150);
 const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// After this long without a call, a probe precedes the next, because a router may have dropped the socket.
+const IDLE_DURATION: Duration = Duration::from_secs(2);
+/// Further reads of a client wait, and their timeouts start later.
+const MAX_CONCURRENT_READS: usize = 1024;
 /// No call has this id, so the response is discarded.
 pub(crate) const PROBE_ID: u64 = 0;
-
-/// When the validator was last known to run.
-#[derive(Clone, Copy)]
-enum Liveness {
-    Received(Instant),
-    /// Nothing has arrived since a probe was sent.
-    Probed(Instant),
-}
 
 /// The calls that await a response, or the error that ended the connection.
 type CallTable = Mutex<Result<HashMap<u64, oneshot::Sender<Utf8Bytes>>, ClientError>>;
@@ -52,7 +49,10 @@ pub struct Connection {
     calls: Arc<CallTable>,
     next_id: Arc<AtomicU64>,
     timeout: Duration,
-    liveness: Arc<Mutex<Liveness>>,
+    meter: TransferMeter,
+    /// When the latest probe was sent.
+    probe_time: Arc<Mutex<Option<Instant>>>,
+    read_permits: Option<Arc<Semaphore>>,
     probe_timeout: Duration,
     /// The `minContextSlot` of a read that has none.
     default_min_slot: Option<Slot>,
@@ -153,14 +153,14 @@ impl Connection {
         let start = Instant::now();
         let (writer, reader) = open_socket(address).await?;
         let probe_timeout = MAX_PROBE_TIMEOUT.min(MIN_PROBE_TIMEOUT + start.elapsed());
-        let liveness = Arc::new(Mutex::new(Liveness::Received(Instant::now())));
+        let meter = reader.get_meter().clone();
         let (requests, request_queue) = mpsc::channel(QUEUED_REQUEST_LIMIT);
         let calls = Arc::new(Mutex::new(Ok(HashMap::new())));
         let address: Arc<str> = address.into();
-        let (task_address, task_calls, task_liveness) = (address.clone(), calls.clone(), liveness.clone());
+        let (task_address, task_calls) = (address.clone(), calls.clone());
         tokio::spawn(async move {
             let error = tokio::select! {
-                error = route_responses(reader, &task_calls, &task_liveness) => error,
+                error = route_responses(reader, &task_calls) => error,
                 cause = write_requests(writer, request_queue) => ClientError::from_transport(&task_address, cause),
             };
             *task_calls.lock() = Err(error);
@@ -171,7 +171,9 @@ impl Connection {
             calls,
             next_id: Arc::new((PROBE_ID + 1).into()),
             timeout: DEFAULT_TIMEOUT,
-            liveness,
+            meter,
+            probe_time: Arc::default(),
+            read_permits: None,
             probe_timeout,
             default_min_slot: None,
             authenticator: Authenticator::new(&address, TokenScope::Process).into(),
@@ -179,7 +181,8 @@ impl Connection {
         })
     }
 
-    /// Sets the longest wait for a response. The default exceeds the server's longest wait.
+    /// Sets the longest wait for a response. The default exceeds the server's longest wait. The download of a
+    /// large message does not count.
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
     }
@@ -190,6 +193,23 @@ impl Connection {
 
     pub(crate) fn with_default_min_slot(self, default_min_slot: Option<Slot>) -> Self {
         Self { default_min_slot, ..self }
+    }
+
+    pub(crate) fn with_read_limit(self) -> Self {
+        Self { read_permits: Some(Semaphore::new(MAX_CONCURRENT_READS).into()), ..self }
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.meter.get_read_time().elapsed() >= IDLE_DURATION
+            && self.calls.lock().as_ref().is_ok_and(HashMap::is_empty)
+    }
+
+    /// Whether the validator answers a new probe in time.
+    pub(crate) async fn check_liveness(&self) -> bool {
+        *self.probe_time.lock() = Some(Instant::now());
+        let connection =
+            Self { timeout: self.probe_timeout, signers: None, read_permits: None, ..self.clone() };
+        (&connection).exchange_messages(GetSlot::NAME, &build_probe_params()).await.is_ok()
     }
 
     pub(crate) fn get_address(&self) -> &str {
@@ -207,7 +227,9 @@ impl Connection {
 
     /// Whether a probe has timed out and nothing has arrived since.
     pub(crate) fn is_unresponsive(&self) -> bool {
-        matches!(*self.liveness.lock(), Liveness::Probed(time) if time.elapsed() >= self.probe_timeout)
+        let probe_time = *self.probe_time.lock();
+        probe_time
+            .is_some_and(|time| time > self.meter.get_read_time() && time.elapsed() >= self.probe_timeout)
     }
 
     /// Probes the validator whenever it is silent, and returns when a probe times out. Concurrent callers share the
@@ -215,23 +237,25 @@ impl Connection {
     pub(crate) async fn wait_until_unresponsive(&self) {
         while !self.is_unresponsive() {
             let wake_time = {
-                let (mut liveness, now) = (self.liveness.lock(), Instant::now());
-                match *liveness {
-                    Liveness::Received(time) if now < time + PROBE_INTERVAL => time + PROBE_INTERVAL,
-                    Liveness::Received(_) => {
+                let (mut probe_time, read_time, now) =
+                    (self.probe_time.lock(), self.meter.get_read_time(), Instant::now());
+                match probe_time.filter(|time| *time > read_time) {
+                    None if now < read_time + PROBE_INTERVAL => read_time + PROBE_INTERVAL,
+                    None => {
                         // If the queue is full, the response to any queued request serves as the probe's.
                         self.requests.try_send(encode_probe()).ok();
-                        *liveness = Liveness::Probed(now);
+                        *probe_time = Some(now);
                         now + PROBE_INTERVAL
                     }
-                    Liveness::Probed(time) => (time + self.probe_timeout).min(now + PROBE_INTERVAL),
+                    Some(time) => (time + self.probe_timeout).min(now + PROBE_INTERVAL),
                 }
             };
             tokio::time::sleep_until(wake_time).await;
         }
     }
 
-    pub(crate) async fn exchange_probe(self) -> Result<ProbeReply, ClientError> {
+    pub(crate) async fn exchange_probe(mut self) -> Result<ProbeReply, ClientError> {
+        self.read_permits = None;
         Ok(decode_probe_reply(&self.send_request(GetSlot::NAME, build_probe_params()).await?))
     }
 
@@ -290,6 +314,15 @@ impl Transport for &Connection {
         method: &'static str,
         params: &(impl Serialize + Sync),
     ) -> Result<Utf8Bytes, ClientError> {
+        let (mut timeout, mut _permit) = (self.timeout, None);
+        if let Some(permits) =
+            self.read_permits.as_ref().filter(|_| method.starts_with("get") || method.starts_with("find"))
+        {
+            let start_time = Instant::now();
+            _permit = permits.acquire().await.ok();
+            // The wait for a permit counts only while the validator is silent.
+            timeout = timeout.saturating_sub(start_time.max(self.meter.get_read_time()).elapsed());
+        }
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
         let challenge = self.signers.as_ref().map(|_| Hash(rand::random()));
         let request = Request::encode_with_challenge(id, method, params, challenge);
@@ -301,15 +334,15 @@ impl Transport for &Connection {
             self.requests.send(request).await.ok()?;
             response.await.ok()
         };
-        let cause = match tokio::time::timeout(self.timeout, exchange).await {
-            Ok(Some(text)) => {
+        let cause = match self.meter.limit_wait(timeout, exchange).await {
+            Some(Some(text)) => {
                 let Some((signers, challenge)) = self.signers.as_ref().zip(challenge) else {
                     return Ok(text);
                 };
                 return signers.record_response(challenge, method, &serde_json::to_value(params)?, &text);
             }
-            Ok(None) => "it is closed".to_owned(),
-            Err(_) => format!("no response to {method} within {:?}", self.timeout),
+            Some(None) => "it is closed".to_owned(),
+            None => format!("no response to {method} within {:?}", self.timeout),
         };
         let connection_error = self.calls.lock().as_ref().err().cloned();
         Err(connection_error.unwrap_or_else(|| ClientError::from_transport(&self.address, cause)))
@@ -329,16 +362,11 @@ pub(crate) async fn write_requests(mut writer: SocketWriter, mut queue: mpsc::Re
 }
 
 /// Hands each response to its call until the connection fails, and returns the cause.
-async fn route_responses(
-    mut reader: SocketReader,
-    calls: &CallTable,
-    liveness: &Mutex<Liveness>,
-) -> ClientError {
+async fn route_responses(mut reader: SocketReader, calls: &CallTable) -> ClientError {
     loop {
         let routed = reader.read_text().await.and_then(|text| Ok((find_response_id(&text)?, text)));
         match routed {
             Ok((id, text)) => {
-                *liveness.lock() = Liveness::Received(Instant::now());
                 if let Some(call) = calls.lock().as_mut().ok().and_then(|calls| calls.remove(&id)) {
                     // The caller may have timed out.
                     call.send(text).ok();

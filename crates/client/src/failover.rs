@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use crate::access::{Keyring, TokenScope};
 use crate::chain_selection::{GenesisAnswer, SelectedChain};
 use crate::prober::{Prober, Route};
+use crate::socket::backoff::ConnectBackoff;
 use crate::{ClientError, Connection};
 
 /// The pause after every validator has failed once.
@@ -53,6 +54,7 @@ struct Endpoint {
     /// With the time at which it was opened.
     connection: Mutex<Option<(Connection, Instant)>>,
     connect_lock: tokio::sync::Mutex<()>,
+    backoff: ConnectBackoff,
 }
 
 /// Returns the time `timeout` from now. Unlike an addition, it accepts [`Duration::MAX`].
@@ -109,6 +111,7 @@ impl Endpoints {
             address: address.as_ref().to_owned(),
             connection: None.into(),
             connect_lock: ().into(),
+            backoff: ConnectBackoff::default(),
         });
         Ok(Self {
             keyring,
@@ -129,6 +132,21 @@ impl Endpoints {
 
     pub(crate) fn get_address(&self, index: usize) -> &str {
         &self.endpoints[index].address
+    }
+
+    pub(crate) fn get_backoff(&self, index: usize) -> &ConnectBackoff {
+        &self.endpoints[index].backoff
+    }
+
+    /// Whether a node has refused its latest connection because it is busy.
+    pub(crate) fn has_busy_node(&self) -> bool {
+        self.endpoints.iter().any(|endpoint| endpoint.backoff.is_busy())
+    }
+
+    /// Pauses after every node has failed, until one may be tried again or until `deadline`.
+    pub(crate) async fn wait_for_retry(&self, deadline: Instant) {
+        let delays = self.endpoints.iter().map(|endpoint| endpoint.backoff.get_delay());
+        tokio::time::sleep(delays.fold(deadline - Instant::now(), Duration::min).max(RETRY_DELAY)).await;
     }
 
     pub(crate) fn get_active_index(&self) -> usize {
@@ -215,12 +233,15 @@ impl Endpoints {
 
     /// Opens a new connection to the node at `index`, and returns it with the node's unchecked genesis.
     pub(crate) async fn fetch_genesis(&self, index: usize) -> Result<GenesisAnswer, ClientError> {
-        let connection = Connection::connect(self.get_address(index)).await?;
-        let connection =
-            connection.with_timeout(self.request_timeout).with_token_scope(TokenScope::Unchecked);
-        let ServedResponse { value: info, stale, .. } =
-            connection.call_with_staleness(&GetGenesis {}).await?;
-        Ok(GenesisAnswer { connection, info, is_stale: stale.is_some() })
+        let connect = async {
+            let connection = Connection::connect(self.get_address(index)).await?;
+            let connection =
+                connection.with_timeout(self.request_timeout).with_token_scope(TokenScope::Unchecked);
+            let ServedResponse { value: info, stale, .. } =
+                connection.call_with_staleness(&GetGenesis {}).await?;
+            Ok(GenesisAnswer { connection, info, is_stale: stale.is_some() })
+        };
+        self.get_backoff(index).run_attempt(connect).await
     }
 
     /// Replaces the connection to the node at `index`, after checking that `info` describes `chain`.
@@ -236,7 +257,8 @@ impl Endpoints {
             }
         })?;
         // An ended chain refuses a read of the current state.
-        let connection = connection.clone().with_default_min_slot(chain.tip.map(|_| Slot::GENESIS));
+        let connection =
+            connection.clone().with_default_min_slot(chain.tip.map(|_| Slot::GENESIS)).with_read_limit();
         let connection =
             connection.with_token_scope(TokenScope::Client(chain.chain_id, self.keyring.clone()));
         *self.endpoints[index].connection.lock() = Some((connection.clone(), Instant::now()));
@@ -248,6 +270,21 @@ impl Endpoints {
         self.reported_end.lock().clone()
     }
 
+    /// Returns the connection to `index`, or a new one if that is closed, or is idle and answers no probe.
+    async fn connect_endpoint(&self, index: usize, chain: SelectedChain) -> Result<Connection, ClientError> {
+        let _guard = self.endpoints[index].connect_lock.lock().await;
+        if let Some(connection) = self.find_connection(index)
+            && (!connection.is_idle() || connection.check_liveness().await)
+        {
+            return Ok(connection);
+        }
+        match self.fetch_genesis(index).await {
+            Ok(answer) => self.adopt_connection(index, chain, &answer),
+            // The node may only be slow.
+            Err(error) => self.find_connection(index).ok_or(error),
+        }
+    }
+
     /// Runs `attempt` on the validator at `index`, connecting first if needed.
     pub(crate) async fn call_endpoint<T, F: Future<Output = Result<T, ClientError>>>(
         &self,
@@ -257,16 +294,14 @@ impl Endpoints {
     ) -> Result<T, ClientError> {
         let endpoint = &self.endpoints[index];
         // The timeout also bounds the wait behind other callers' connection attempts.
-        let connect = async {
-            let _guard = endpoint.connect_lock.lock().await;
-            match self.find_connection(index) {
-                Some(connection) => Ok::<_, ClientError>(connection),
-                None => self.adopt_connection(index, chain, &self.fetch_genesis(index).await?),
+        let connection = match self.find_connection(index) {
+            Some(connection) if !connection.is_idle() && endpoint.connect_lock.try_lock().is_ok() => {
+                connection
             }
+            _ => tokio::time::timeout(self.request_timeout, self.connect_endpoint(index, chain))
+                .await
+                .map_err(|error| ClientError::from_transport(&endpoint.address, error))??,
         };
-        let connection = tokio::time::timeout(self.request_timeout, connect)
-            .await
-            .map_err(|error| ClientError::from_transport(&endpoint.address, error))??;
         let result = attempt(connection).await;
         use ErrorCode::{CatchingUp, Halted, QuorumUnavailable, Timeout};
         match &result {

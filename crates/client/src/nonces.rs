@@ -54,6 +54,8 @@ pub(crate) struct NonceTracker {
     expired_slot: Option<Slot>,
     /// The transactions whose outcome was `Refused` or `Expired`, which no proof covers.
     unproven: BTreeSet<(u64, TransactionId)>,
+    /// The nonces of cancelled calls, unless they are assigned again or a `noop` was tried.
+    discarded: BTreeSet<u64>,
 }
 
 impl NonceTracker {
@@ -64,6 +66,7 @@ impl NonceTracker {
             live: BTreeMap::new(),
             expired_slot: None,
             unproven: BTreeSet::new(),
+            discarded: BTreeSet::new(),
         }
     }
 
@@ -85,6 +88,7 @@ impl NonceTracker {
         let first_nonce = self.get_next_nonce();
         let nonces = first_nonce..first_nonce.saturating_add(count as u64);
         for nonce in nonces.clone() {
+            self.discarded.remove(&nonce);
             self.live
                 .insert(nonce, vec![LiveTransaction { expiry_slot: Slot(u64::MAX), ..Default::default() }]);
         }
@@ -113,6 +117,21 @@ impl NonceTracker {
             list.is_empty()
         };
         self.live.extract_if(nonces, is_released).for_each(drop);
+    }
+
+    /// Frees the nonce of `transaction`, which no caller has received.
+    pub(crate) fn discard_transaction(&mut self, transaction: &SignedTransaction) {
+        let nonce = transaction.envelope.nonce;
+        if self.live.get(&nonce).is_some_and(|list| list.iter().all(|live| live.id == Some(transaction.id))) {
+            self.live.remove(&nonce);
+            self.discarded.insert(nonce);
+        }
+    }
+
+    /// Removes and returns the discarded nonces below `end_nonce`.
+    pub(crate) fn take_discarded(&mut self, end_nonce: u64) -> Vec<u64> {
+        let nonces = self.discarded.extract_if(..end_nonce, |_| true);
+        nonces.filter(|nonce| *nonce >= self.first_unconsumed).collect()
     }
 
     /// Returns the state of `transaction` and whether it is new, unless its nonce is consumed.

@@ -7,8 +7,9 @@ use mesa_api::{ReadMethod, ReadOptions, Response};
 use tokio_tungstenite::tungstenite::Message;
 
 use crate::ClientError;
+use crate::access::fetch_process_token;
 use crate::connection::{ReadParams, Request, decode_response, find_response_id};
-use crate::socket::{SocketReader, SocketWriter, connect_websocket, split_socket};
+use crate::socket::{SocketReader, SocketWriter, open_socket_with_token};
 
 /// The sending half of a read pipeline.
 pub struct ReadSender<M> {
@@ -28,7 +29,7 @@ pub struct ReadReceiver<M> {
 pub async fn open_read_pipeline<M: ReadMethod>(
     address: &str,
 ) -> Result<(ReadSender<M>, ReadReceiver<M>), ClientError> {
-    let (writer, reader) = split_socket(address, connect_websocket(address).await?);
+    let (writer, reader) = open_socket_with_token(address, fetch_process_token(address).await?).await?;
     let sender = ReadSender { address: address.to_owned(), writer, method: PhantomData };
     Ok((sender, ReadReceiver { reader, method: PhantomData }))
 }

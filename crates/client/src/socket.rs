@@ -1,11 +1,15 @@
 //! Opens a WebSocket and reads its text messages.
 
+pub(crate) mod backoff;
+pub(crate) mod transfer_meter;
+
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::{FuturesUnordered, SplitSink, SplitStream};
 use rustls::pki_types::ServerName;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_tungstenite::tungstenite::client::IntoClientRequest;
@@ -14,6 +18,8 @@ use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{Error as SocketError, Message, Utf8Bytes};
 use tokio_tungstenite::{MaybeTlsStream, WebSocketStream};
 
+use self::backoff::classify_handshake_error;
+use self::transfer_meter::{MeteredStream, TransferMeter};
 use crate::ClientError;
 use crate::access::fetch_process_token;
 use crate::tls::get_tls_config;
@@ -27,12 +33,13 @@ const READ_BUFFER_BYTES: usize = 32 << 10;
 
 /// A TCP connection to a node, with or without TLS.
 pub type NodeStream = MaybeTlsStream<TcpStream>;
-type Socket = WebSocketStream<NodeStream>;
+type Socket = WebSocketStream<MeteredStream>;
 pub(crate) type SocketWriter = SplitSink<Socket, Message>;
 
 pub(crate) struct SocketReader {
     address: String,
     messages: SplitStream<Socket>,
+    meter: TransferMeter,
 }
 
 /// A node's address, which is `host:port` or an `http`, `https`, `ws` or `wss` URL.
@@ -113,13 +120,17 @@ pub fn redact_address(address: &str) -> String {
 
 /// Connects to `address`, which is `host:port` or an `http`, `https`, `ws` or `wss` URL. The handshake has a token of
 /// the first key from [`crate::add_process_key`], if any. Nothing renews it.
-pub async fn connect_websocket(address: &str) -> Result<Socket, ClientError> {
+pub async fn connect_websocket(address: &str) -> Result<WebSocketStream<NodeStream>, ClientError> {
     // The query may select another protocol than JSON-RPC.
     let token = fetch_process_token(address.split_once('?').map_or(address, |parts| parts.0)).await?;
-    open_websocket(address, token).await
+    open_websocket(address, token, std::convert::identity).await
 }
 
-async fn open_websocket(address: &str, token: Option<String>) -> Result<Socket, ClientError> {
+async fn open_websocket<S: AsyncRead + AsyncWrite + Unpin>(
+    address: &str,
+    token: Option<String>,
+    wrap_stream: impl FnOnce(NodeStream) -> S,
+) -> Result<WebSocketStream<S>, ClientError> {
     let url = NodeUrl::parse(address)?;
     let config = WebSocketConfig::default()
         .read_buffer_size(READ_BUFFER_BYTES)
@@ -130,14 +141,24 @@ async fn open_websocket(address: &str, token: Option<String>) -> Result<Socket, 
         if let Some(token) = token {
             request.headers_mut().insert("authorization", format!("Bearer {token}").parse()?);
         }
-        tokio_tungstenite::client_async_with_config(request, url.connect_stream().await?, Some(config)).await
+        tokio_tungstenite::client_async_with_config(
+            request,
+            wrap_stream(url.connect_stream().await?),
+            Some(config),
+        )
+        .await
     };
     let (socket, _) = tokio::time::timeout(CONNECT_TIMEOUT, handshake)
         .await
         .map_err(|_| {
             ClientError::from_transport(address, format!("no handshake within {CONNECT_TIMEOUT:?}"))
         })?
-        .map_err(|error| ClientError::from_transport(address, format_handshake_error(&error)))?;
+        .map_err(|error| {
+            classify_handshake_error(
+                &error,
+                ClientError::from_transport(address, format_handshake_error(&error)),
+            )
+        })?;
     Ok(socket)
 }
 
@@ -151,20 +172,33 @@ fn format_handshake_error(error: &SocketError) -> String {
 }
 
 pub(crate) async fn open_socket(address: &str) -> Result<(SocketWriter, SocketReader), ClientError> {
-    Ok(split_socket(address, open_websocket(address, None).await?))
+    open_socket_with_token(address, None).await
 }
 
-pub(crate) fn split_socket(address: &str, socket: Socket) -> (SocketWriter, SocketReader) {
+pub(crate) async fn open_socket_with_token(
+    address: &str,
+    token: Option<String>,
+) -> Result<(SocketWriter, SocketReader), ClientError> {
+    let meter = TransferMeter::new();
+    let socket = open_websocket(address, token, |stream| MeteredStream(stream, meter.clone())).await?;
+    meter.record_message_end();
     let (writer, messages) = socket.split();
-    (writer, SocketReader { address: address.to_owned(), messages })
+    Ok((writer, SocketReader { address: address.to_owned(), messages, meter }))
 }
 
 impl SocketReader {
+    pub(crate) fn get_meter(&self) -> &TransferMeter {
+        &self.meter
+    }
+
     /// Returns the next text message. It is safe to cancel.
     pub(crate) async fn read_text(&mut self) -> Result<Utf8Bytes, ClientError> {
         loop {
             match self.messages.next().await {
-                Some(Ok(Message::Text(text))) => return Ok(text),
+                Some(Ok(Message::Text(text))) => {
+                    self.meter.record_message_end();
+                    return Ok(text);
+                }
                 Some(Ok(Message::Close(_))) | None => {
                     return Err(ClientError::from_transport(&self.address, "the server closed it"));
                 }

@@ -10,7 +10,7 @@ use mesa_api::{Commitment, Context, Notification, Topic, requires_cursor_chain};
 use mesa_types::ChainId;
 use tokio::sync::Mutex;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use self::sockets::Channel;
 use crate::checks::{check_notification, require, require_equal};
@@ -179,8 +179,11 @@ impl NotificationReceiver {
                     Some(channel) => channel,
                     entry => entry.insert(self.subscribe_at(index).await?.0),
                 };
-                let notification =
-                    timeout(silence_timeout, channel.read_notification()).await.map_err(|_| {
+                let notification = channel
+                    .get_meter()
+                    .limit_wait(silence_timeout, channel.read_notification())
+                    .await
+                    .ok_or_else(|| {
                         let cause = format!("no notification within {silence_timeout:?}");
                         ClientError::from_transport(endpoints.get_address(index), cause)
                     })??;
@@ -214,6 +217,7 @@ impl NotificationReceiver {
             address,
             self.client.get_chain(),
             &self.client.get_endpoints().keyring,
+            self.client.get_endpoints().get_backoff(index),
         );
         let mut channel = timeout_at(deadline, open_channel).await.map_err(convert_timeout)??;
         let request = Subscribe {
@@ -223,7 +227,11 @@ impl NotificationReceiver {
             after_height: self.cursor,
             after_chain_id: requires_cursor_chain(&info.genesis).then_some(info.chain_id),
         };
-        let start = timeout_at(deadline, channel.start_subscription(request)).await.map_err(convert_timeout);
+        let start = channel
+            .get_meter()
+            .limit_wait(deadline - Instant::now(), channel.start_subscription(request))
+            .await;
+        let start = start.ok_or_else(|| ClientError::from_transport(address, "no response to subscribe"));
         let start = start.flatten().inspect_err(|error| channel.report_error(error))?;
         Ok((channel, start))
     }

@@ -53,7 +53,7 @@ pub struct Wallet {
     /// With its fee account.
     sponsor: Option<(Cosigner, AccountId)>,
     cosigners: Vec<Cosigner>,
-    nonces: Mutex<NonceTracker>,
+    nonces: Arc<Mutex<NonceTracker>>,
     signing_queue: SigningQueue,
     /// Held while `noop`s are signed for a gap, which every waiting submission reports.
     gap_lock: tokio::sync::Mutex<()>,
@@ -111,7 +111,7 @@ impl Wallet {
             lacks_increased_fee: false.into(),
             sponsor: None,
             cosigners: Vec::new(),
-            nonces: NonceTracker::new(info.get_nonce(is_trade)).into(),
+            nonces: Arc::new(NonceTracker::new(info.get_nonce(is_trade)).into()),
             signing_queue: SigningQueue::default(),
             gap_lock: ().into(),
         })
@@ -129,7 +129,7 @@ impl Wallet {
             lacks_increased_fee: false.into(),
             sponsor: self.sponsor.clone(),
             cosigners: self.cosigners.clone(),
-            nonces: NonceTracker::new(nonce).into(),
+            nonces: Arc::new(NonceTracker::new(nonce).into()),
             signing_queue: SigningQueue::default(),
             gap_lock: ().into(),
             ..*self
@@ -357,15 +357,44 @@ impl Wallet {
         };
         let noops = self.sign_noops(list_gaps).await?;
         drop(guard);
+        // Only that validator holds the transactions that wait.
+        self.send_noops(gap.endpoint_index, noops).await
+    }
+
+    /// Sends `noop`s for the nonces of cancelled calls below `transactions`. A validator reports a gap only after seconds.
+    pub(crate) async fn fill_discarded_nonces(
+        &self,
+        transactions: &[SignedTransaction],
+    ) -> Result<(), ClientError> {
+        let own = transactions
+            .last()
+            .map(|last| &last.envelope)
+            .filter(|last| SequenceId::from_nonce(last.wallet, last.nonce) == self.sequence);
+        let discarded = self.nonces.lock().take_discarded(own.map_or(0, |last| last.nonce));
+        for nonces in discarded.chunks(MAX_BATCH_TRANSACTIONS) {
+            let guard = self.gap_lock.lock().await;
+            let noops = self
+                .sign_noops(|| self.nonces.lock().select_consumable(nonces.iter().copied(), Instant::now()))
+                .await?;
+            drop(guard);
+            self.send_noops(self.client.get_endpoints().get_submission_index(), noops).await?;
+        }
+        Ok(())
+    }
+
+    async fn send_noops(
+        &self,
+        endpoint_index: usize,
+        noops: Vec<SignedTransaction>,
+    ) -> Result<(), ClientError> {
         if noops.is_empty() {
             return Ok(());
         }
         let mut states = vec![TransactionState::Signed; noops.len()];
         let mut open = self.start_submissions(&noops, &mut states);
         let request = &Submit { transactions: noops.iter().map(|noop| Base64(noop.bytes.clone())).collect() };
-        // Only that validator holds the transactions that wait.
         let submit = |connection: Connection| async move { connection.call(request).await };
-        let results = self.client.call_endpoint(gap.endpoint_index, &submit).await?.value;
+        let results = self.client.call_endpoint(endpoint_index, &submit).await?.value;
         for (index, (result, state)) in results.into_iter().zip(states).enumerate() {
             if let (TransactionStatus::Refused { error }, TransactionState::Signed) = (result.status, state)
                 && RefusalKind::from_error(&error) == RefusalKind::Invalid

@@ -4,6 +4,7 @@ mod degraded_nodes;
 mod fees;
 mod nonces;
 mod outcomes;
+mod real_networks;
 mod recovery;
 mod selection;
 mod signers;

@@ -1,6 +1,7 @@
 //! The postings feed: concurrent pages up to the latest block, and then a subscription.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::{Duration, Instant};
 
 use mesa_api::limits::MAX_PAGE_POSTINGS;
 use mesa_api::methods::{GetPostings, GetSlot};
@@ -11,7 +12,9 @@ use tokio::task::JoinHandle;
 use crate::checks::require;
 use crate::{Client, ClientError, Cursor, Subscription};
 
-const CONCURRENT_RANGE_COUNT: usize = 8;
+const MAX_CONCURRENT_RANGES: usize = 8;
+/// A longer read halves the concurrent ranges, which on a slow link only delay each other.
+const SLOW_RANGE_DURATION: Duration = Duration::from_secs(4);
 const INITIAL_RANGE_BLOCKS: u64 = 4;
 const MAX_RANGE_BLOCKS: u64 = 4096;
 /// The subscription replays up to this many blocks itself.
@@ -38,6 +41,7 @@ struct RangeOutput {
 
 /// The read of the blocks after the preceding range. Its output ends at a height up to `last_height`.
 struct RangeRead {
+    start_time: Instant,
     last_height: u64,
     task: JoinHandle<Result<RangeOutput, ClientError>>,
 }
@@ -60,6 +64,7 @@ pub struct PostingFeed {
     has_mixed_pages: bool,
     new_customers: BTreeSet<WalletId>,
     range_blocks: u64,
+    max_range_count: usize,
     ranges: VecDeque<RangeRead>,
     subscription: Option<Subscription>,
 }
@@ -85,6 +90,7 @@ impl Client {
             has_mixed_pages: false,
             new_customers: BTreeSet::new(),
             range_blocks,
+            max_range_count: MAX_CONCURRENT_RANGES,
             ranges: VecDeque::new(),
             subscription: None,
         })
@@ -229,6 +235,7 @@ impl PostingFeed {
     fn start_range(&self, after_height: u64, last_height: u64) -> RangeRead {
         let request = self.client.build_request(self.filter, after_height, last_height);
         RangeRead {
+            start_time: Instant::now(),
             last_height,
             task: tokio::spawn(read_range(self.client.clone(), request, self.get_options(), last_height)),
         }
@@ -238,11 +245,16 @@ impl PostingFeed {
     async fn receive_range(&mut self) -> Result<(Vec<Posting>, u64), ClientError> {
         while let height = self.ranges.back().map_or(self.height, |range| range.last_height)
             && height < self.tip.height
-            && self.ranges.len() < CONCURRENT_RANGE_COUNT
+            && self.ranges.len() < self.max_range_count
         {
             self.ranges.push_back(self.start_range(height, self.tip.height.min(height + self.range_blocks)));
         }
+        let is_awaited = !self.ranges[0].task.is_finished();
         let result = (&mut self.ranges[0].task).await;
+        self.max_range_count = match is_awaited && self.ranges[0].start_time.elapsed() > SLOW_RANGE_DURATION {
+            true => self.max_range_count.div_ceil(2),
+            false => MAX_CONCURRENT_RANGES.min(self.max_range_count + 1),
+        };
         let RangeOutput {
             postings,
             last_height: height,

@@ -20,6 +20,8 @@ use crate::ClientError;
 use crate::access::{Authenticator, Keyring, TokenScope, Transport};
 use crate::chain_selection::SelectedChain;
 use crate::connection::{Request, check_request_length, decode_response, find_response_id, write_requests};
+use crate::socket::backoff::ConnectBackoff;
+use crate::socket::transfer_meter::TransferMeter;
 use crate::socket::{SocketReader, open_socket};
 
 /// A subscription takes no further message while it has this many unread bytes.
@@ -43,6 +45,7 @@ struct SharedSocket {
     /// One permit per subscription. It is closed once the socket takes no new ones.
     capacity: Arc<Semaphore>,
     authenticator: Authenticator,
+    meter: TransferMeter,
     task: AbortHandle,
 }
 
@@ -105,6 +108,7 @@ impl SharedSocket {
         keyring: Arc<Keyring>,
     ) -> Result<Arc<Self>, ClientError> {
         let (writer, reader) = open_socket(address).await?;
+        let meter = reader.get_meter().clone();
         let (requests, request_queue) = mpsc::channel(QUEUED_REQUEST_LIMIT);
         let routes = Arc::new(Mutex::new(Ok(HashMap::new())));
         let (task_address, task_routes, task_requests) =
@@ -123,6 +127,7 @@ impl SharedSocket {
             next_number: 0.into(),
             capacity,
             authenticator: Authenticator::new(address, TokenScope::Client(chain.chain_id, keyring)),
+            meter,
             task: task.abort_handle(),
         });
         let mut channel = socket.open_channel().expect("a new socket has capacity");
@@ -177,6 +182,10 @@ impl Transport for Channel {
 }
 
 impl Channel {
+    pub fn get_meter(&self) -> TransferMeter {
+        self.socket.meter.clone()
+    }
+
     async fn read_text(&mut self) -> Result<Option<Utf8Bytes>, ClientError> {
         let Some(text) = self.messages.recv().await else {
             return self.socket.routes.lock().as_ref().map(|_| None).map_err(Clone::clone);
@@ -242,6 +251,7 @@ impl SocketPool {
         address: &str,
         chain: SelectedChain,
         keyring: &Arc<Keyring>,
+        backoff: &ConnectBackoff,
     ) -> Result<Channel, ClientError> {
         let sockets = self.0.lock().entry(address.into()).or_default().clone();
         let mut sockets = sockets.lock().await;
@@ -249,7 +259,7 @@ impl SocketPool {
         if let Some(channel) = sockets.iter().find_map(|socket| socket.upgrade()?.open_channel()) {
             return Ok(channel);
         }
-        let socket = SharedSocket::connect(address, chain, keyring.clone()).await?;
+        let socket = backoff.run_attempt(SharedSocket::connect(address, chain, keyring.clone())).await?;
         sockets.push(Arc::downgrade(&socket));
         Ok(socket.open_channel().expect("a new socket has capacity"))
     }

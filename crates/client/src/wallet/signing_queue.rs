@@ -32,6 +32,16 @@ struct Request {
     lifetime: Duration,
     reserved_count: u16,
     result: Mutex<Option<Result<Vec<SignedTransaction>, ClientError>>>,
+    nonces: Arc<Mutex<NonceTracker>>,
+}
+
+/// Frees the nonces of a result that a cancelled caller has not taken.
+impl Drop for Request {
+    fn drop(&mut self) {
+        for transaction in self.result.get_mut().iter().flatten().flatten() {
+            self.nonces.lock().discard_transaction(transaction);
+        }
+    }
 }
 
 #[derive(Default)]
@@ -90,7 +100,13 @@ impl Wallet {
         self.check_keys()?;
         self.check_exit_funds(&instructions, self.client.estimate_slot_after(lifetime).await?).await?;
         let (queue, start_time) = (&self.signing_queue, Instant::now());
-        let request = Arc::new(Request { instructions, lifetime, reserved_count, result: None.into() });
+        let request = Arc::new(Request {
+            instructions,
+            lifetime,
+            reserved_count,
+            result: None.into(),
+            nonces: self.nonces.clone(),
+        });
         queue.requests.lock().push(Arc::downgrade(&request));
         let guard = queue.lock.lock().await;
         while request.result.lock().is_none() {
@@ -107,17 +123,19 @@ impl Wallet {
                 });
             }
         }
-        let request = Arc::into_inner(request).expect("only the lock's holder shares a request");
+        let mut request = Arc::into_inner(request).expect("only the lock's holder shares a request");
         drop(guard);
-        let transactions = request.result.into_inner().expect("the loop has ended")?;
+        let result = request.result.get_mut();
+        let expiry_slot = result.iter().flatten().flatten().next().map(|first| first.envelope.expiry_slot);
+        if let Some(Ok(transactions)) = result {
+            // A validator reports the gap if this fails.
+            self.fill_discarded_nonces(transactions).await.ok();
+        }
         // A search for reservations covers a fixed time, so the unused allowance for a slow signer must pass first.
-        while reserved_count > 0
-            && self.client.extrapolate_slot(lifetime + lifetime / 4)
-                < Some(transactions[0].envelope.expiry_slot)
-        {
+        while reserved_count > 0 && self.client.extrapolate_slot(lifetime + lifetime / 4) < expiry_slot {
             tokio::time::sleep(RETRY_DELAY).await;
         }
-        Ok(transactions)
+        result.take().expect("the loop has ended")
     }
 
     /// Returns the transactions of the requests that precede the first cancelled one.

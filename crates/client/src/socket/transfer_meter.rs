@@ -1,0 +1,105 @@
+//! Excludes the download of large messages from timeouts, so that a slow link only slows a call down
+//! (`journal/clients-on-real-networks.md`).
+
+use std::io;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::{Instant, timeout};
+
+use crate::socket::NodeStream;
+
+/// A download below 16 kB/s counts towards the timeout.
+const MAX_TIME_PER_BYTE: Duration = Duration::from_nanos(62_500);
+/// It bounds the wait for a node that sends other messages without end.
+const MAX_TIMEOUT_FACTOR: u32 = 32;
+
+struct Transfers {
+    /// When bytes last arrived.
+    read_time: Instant,
+    has_partial_message: bool,
+    /// The total time between the first and the last bytes of messages.
+    duration: Duration,
+}
+
+/// What one socket has received. Clones share it.
+#[derive(Clone)]
+pub(crate) struct TransferMeter(Arc<Mutex<Transfers>>);
+
+impl TransferMeter {
+    pub(crate) fn new() -> Self {
+        let transfers =
+            Transfers { read_time: Instant::now(), has_partial_message: false, duration: Duration::ZERO };
+        Self(Arc::new(transfers.into()))
+    }
+
+    pub(crate) fn get_read_time(&self) -> Instant {
+        self.0.lock().read_time
+    }
+
+    fn record_bytes(&self, byte_count: usize) {
+        let (mut transfers, now) = (self.0.lock(), Instant::now());
+        let interval = now - std::mem::replace(&mut transfers.read_time, now);
+        if std::mem::replace(&mut transfers.has_partial_message, true) {
+            transfers.duration += interval.min(MAX_TIME_PER_BYTE * byte_count as u32);
+        }
+    }
+
+    pub(crate) fn record_message_end(&self) {
+        self.0.lock().has_partial_message = false;
+    }
+
+    /// Returns `None` if `future` takes longer than `limit`, without the time in which a message is arriving.
+    pub(crate) async fn limit_wait<F: Future>(&self, limit: Duration, future: F) -> Option<F::Output> {
+        let (start_time, start_duration) = (Instant::now(), self.0.lock().duration);
+        let (mut future, mut remaining) = (pin!(future), limit);
+        loop {
+            if let Ok(output) = timeout(remaining, &mut future).await {
+                return Some(output);
+            }
+            let extended = limit.saturating_add(self.0.lock().duration - start_duration);
+            remaining =
+                extended.min(limit.saturating_mul(MAX_TIMEOUT_FACTOR)).checked_sub(start_time.elapsed())?;
+        }
+    }
+}
+
+/// Reports each read to its meter.
+pub(crate) struct MeteredStream(pub NodeStream, pub TransferMeter);
+
+impl AsyncRead for MeteredStream {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let start_length = buffer.filled().len();
+        let result = Pin::new(&mut self.0).poll_read(context, buffer);
+        if buffer.filled().len() > start_length {
+            self.1.record_bytes(buffer.filled().len() - start_length);
+        }
+        result
+    }
+}
+
+impl AsyncWrite for MeteredStream {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.0).poll_write(context, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(context)
+    }
+}
