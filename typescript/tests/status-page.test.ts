@@ -357,6 +357,7 @@ test("the status page shows each instruction as its receipt and the statements d
       CAROL,
       extension,
       "hold extension",
+      `Hold: ${hold.nonce}, placed`,
       ...listHoldParties("15.00 EUR (added to the hold)"),
       `Hold afterwards: 115.00 EUR held ${expiry}`,
     );
@@ -365,6 +366,7 @@ test("the status page shows each instruction as its receipt and the statements d
       BOB,
       partialCapture,
       "hold capture",
+      `Hold: ${hold.nonce}, placed`,
       ...listHoldParties("40.00 EUR"),
       `Hold afterwards: 75.00 EUR held ${expiry}`,
       "Reference: NIGHT-1",
@@ -372,7 +374,7 @@ test("the status page shows each instruction as its receipt and the statements d
     await sendInstruction(BOB, encodeChange(35, voidedHold, encodeU64(100), encodeReference("")));
     await checkHold(
       hold,
-      `open ${expiry}, 75.00 EUR held, 40.00 EUR captured`,
+      `open ${expiry}, 75.00 EUR held, 40.00 EUR captured, 15.00 EUR added`,
       "100.00 EUR (placed, 75.00 EUR held now)",
     );
     const lastCapture = encodeChange(21, hold, encodeU64(7000), encodeReference("NIGHT-2"));
@@ -380,28 +382,48 @@ test("the status page shows each instruction as its receipt and the statements d
       BOB,
       lastCapture,
       "hold capture",
+      `Hold: ${hold.nonce}, placed`,
       ...listHoldParties("70.00 EUR"),
       "Reference: NIGHT-2",
     );
-    await checkHold(hold, "captured 110.00 EUR", "100.00 EUR (hold ended)");
+    await checkHold(
+      hold,
+      "captured 110.00 EUR, 15.00 EUR added, 5.00 EUR released",
+      "100.00 EUR (hold ended)",
+    );
 
     await checkApplied(
       BOB,
       encodeChange(17, voidedHold),
       "hold void",
+      `Hold: ${voidedHold.nonce}, placed`,
       ...listHoldParties("59.00 EUR (released)"),
     );
-    await checkHold(voidedHold, "voided, 1.00 EUR captured", "60.00 EUR (hold ended)");
+    await checkHold(voidedHold, "voided, 1.00 EUR captured, 59.00 EUR released", "60.00 EUR (hold ended)");
     await checkApplied(
       BOB,
       encodeChange(16, plainHold, encodeU64(2500)),
       "hold capture",
+      `Hold: ${plainHold.nonce}, placed`,
       ...listHoldParties("25.00 EUR"),
     );
 
+    await sendInstruction(
+      CAROL,
+      encodePayment(CAROL_EUR, BOB_EUR, EXCESSIVE_AMOUNT, "LARGE"),
+      "insufficient_funds",
+    );
+    await runLookup("account", CAROL_EUR);
+    const otherList = result.locator('div:has(> h3:has-text("Holds and failed payments"))');
+    assert.match(await otherList.innerText(), /LARGE[^]*hold extension[^]*HOTEL-7/);
+
     const error = { message: "the block is pruned", data: { name: "history_unavailable" } };
     await page.route("**/lookup/getHistory*", (route) => route.fulfill({ json: { error } }));
-    await checkHold(hold, "captured, total of captures unavailable", "100.00 EUR (hold ended)");
+    await checkHold(
+      hold,
+      "captured, total of captures unavailable, 5.00 EUR released",
+      "100.00 EUR (hold ended)",
+    );
     await page.unroute("**/lookup/getHistory*");
   });
 
@@ -441,7 +463,13 @@ test("the status page shows each instruction as its receipt and the statements d
       `Payee: wallet 2, account ${BOB_ACME}: 1 ACME`,
       marketField,
     );
-    for (const [instruction, type] of seatSteps) await checkApplied(BOB, instruction, type, marketField);
+    const orders = [
+      "sell 10 ACME for 200.00 USD (20.00 USD per lot)",
+      "sell 2 ACME for 60.00 USD (30.00 USD per lot)",
+      "sell 2 ACME for 80.00 USD (40.00 USD per lot)",
+    ].map((text) => `Order: ${text}`);
+    for (const [index, [instruction, type]] of seatSteps.entries())
+      await checkApplied(BOB, instruction, type, marketField, ...orders.slice(index, index + 1));
 
     // The last payment is right only if the page knows the length of each instruction before it.
     const parts = [
@@ -466,7 +494,14 @@ test("the status page shows each instruction as its receipt and the statements d
       encodeU32(ALICE_ACME, ALICE_USD),
     );
     const fill = "bought 3 ACME for 60.00 USD (20.00 USD per lot)";
-    await checkApplied(ALICE, purchase, "trade", marketField, `Fill: wallet 1 ${fill}`);
+    await checkApplied(
+      ALICE,
+      purchase,
+      "trade",
+      marketField,
+      "Order: buy 3 ACME for 60.00 USD (20.00 USD per lot)",
+      `Fill: wallet 1 ${fill}`,
+    );
     await checkApplied(
       ALICE,
       encodeAtomicBatch(purchase, encodePayment(ALICE_ACME, CAROL_ACME, 3, "FX-1")),
@@ -504,6 +539,7 @@ test("the status page shows each instruction as its receipt and the statements d
       "Type: quote replacement",
       "Result: applied, skipped quotes: 1",
       marketField,
+      ...orders.slice(0, 1),
     ]);
   });
 
@@ -582,6 +618,26 @@ test("the status page shows each instruction as its receipt and the statements d
     const receipt = await approveChange();
     assert.equal(receipt.code, "applied");
     await checkFields(receipt, ["Type: validator change", "Result: applied"]);
+  });
+
+  await context.test("the current slot's leader, and a lost connection", async () => {
+    const leaders = [
+      [10, 7],
+      [11, 8],
+    ];
+    await page.route("**/status.json", async (route) => {
+      const status = (await (await route.fetch()).json()) as { node: object };
+      await route.fulfill({
+        json: { ...status, leaders, confirmedSlot: 44, node: { ...status.node, currentSlot: 43, leader: 7 } },
+      });
+    });
+    await page
+      .locator("#current-slot:text-is('44') + #current-detail:text-is('led by validator 8')")
+      .waitFor();
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+    await page.route("**/status.json", (route) => route.abort());
+    await page.locator("#notice:has-text('the connection failed')").waitFor();
+    await page.unrouteAll();
   });
 
   assert.deepEqual(sentTags, new Set(TESTED_TAGS));

@@ -49,7 +49,10 @@ export function createTable(headings, rows) {
 }
 
 export async function fetchJson(path, timeoutMs, headers = {}) {
-  const response = await fetch(path, { cache: "no-store", headers, signal: AbortSignal.timeout(timeoutMs) });
+  const response = await fetch(path, { cache: "no-store", headers, signal: AbortSignal.timeout(timeoutMs) }).catch((error) => {
+    const message = error.name === "TimeoutError" ? `no response within ${timeoutMs / 1000} s` : "the connection failed";
+    throw Object.assign(new Error(message), { name: error.name });
+  });
   if (!response.ok) throw new Error(`HTTP status is ${response.status}, expected 200`);
   return response.json();
 }

@@ -3,7 +3,7 @@
 const LATEST_VERSION = 4;
 const COSIGNERS_OFFSET = 33;
 const LIST_ITEM_BYTES = [4, 5, 5];
-const QUOTE_BYTES = 25;
+const SIDES = ["buy", "sell"];
 // A transaction with one of these codes has applied, or has failed before its instruction ran.
 const CODES_WITHOUT_FAILED_ITEM = ["applied", "approval_required", "invalid_fee_account", "insufficient_fee_funds", "undeclared_resource"];
 const CAPTURE_WITHOUT_REFERENCE_TAG = 16;
@@ -97,6 +97,7 @@ function readFields(reader, tag) {
     reader.readBytes(skippedByteCount);
     return market;
   };
+  const readQuote = () => ({ id: reader.readInteger(8), side: SIDES[reader.readByte()], price: reader.readInteger(8), quantity: reader.readInteger(8) });
   const readHoldLeg = () => ({ from: reader.readId(), to: reader.readId(), holdId: reader.readInteger(8), amount: reader.readInteger(8) });
   switch (KINDS[tag]) {
     case "payment":
@@ -118,10 +119,11 @@ function readFields(reader, tag) {
     case "market deposit":
       return { market: reader.readId(), legs: [{ from: reader.readId(), amount: reader.readInteger(8) }] };
     case "order": {
-      const market = readMarket(QUOTE_BYTES + 2);
+      const [market, quotes] = [reader.readId(), [readQuote()]];
+      reader.readBytes(2);
       // An expiry slot follows, or the funding, which has two accounts unless its tag is 0.
       if (tag === EXPIRING_ORDER_TAG || reader.readByte()) reader.readBytes(8);
-      return { market };
+      return { market, quotes };
     }
     case "order cancellation":
     case "scheduled cancellation":
@@ -129,7 +131,7 @@ function readFields(reader, tag) {
     case "order reduction":
       return { market: readMarket(16) };
     case "quote replacement":
-      return { market: reader.readId(), quotes: reader.readList(() => reader.readBytes(QUOTE_BYTES)) };
+      return { market: reader.readId(), quotes: reader.readList(readQuote) };
     case "market status change":
       return { market: reader.readId() };
     default:

@@ -2,9 +2,13 @@
 
 import { createLink } from "./catalog.js";
 import { createElement, createLines, createTable } from "./dom.js";
-import { createHoldTable, createRecordDetails, createRecordTable, createTradeTable, loadRecords } from "./records.js";
+import { listEvents } from "./holds.js";
+import { decodeInstruction } from "./instructions.js";
+import { createHoldTable, createPlacementLink, createRecordDetails, createRecordTable, createTradeTable, loadRecords } from "./records.js";
 
 const PAGE_SIZE = 10;
+const FEE_ASSET = 0;
+const SEARCH_PAGE_SIZE = 1000;
 const MAX_ID = 2 ** 32 - 1;
 
 export function createErrorText(error) {
@@ -23,12 +27,13 @@ async function createPagedList(title, readPage, createPageTable) {
   let [unshownItems, cursor, previousChainId, pageCount] = [[], undefined, undefined, 0];
   const hasMore = () => unshownItems.length > 0 || cursor !== null;
   const appendPage = async () => {
-    while (!unshownItems.length && hasMore()) ({ items: unshownItems, nextCursor: cursor, previousChainId } = await readPage(cursor));
+    let isSearch = false;
+    while (!unshownItems.length && hasMore() && !isSearch) ({ items: unshownItems, nextCursor: cursor, previousChainId, isSearch } = await readPage(cursor));
+    pageCount += 1;
     if (!unshownItems.length) return;
     const [table, body] = [await createPageTable(unshownItems.splice(0, PAGE_SIZE)), list.querySelector("tbody")];
     if (body) body.append(...table.tBodies[0].rows);
     else button.before(table);
-    pageCount += 1;
   };
   // Disabling or moving the button would drop the keyboard focus.
   const showPages = async (count) => {
@@ -99,6 +104,22 @@ async function createSeatDetails(catalog, { id: market, baseAsset, quoteAsset },
   return [title, createTable(["Free", "In orders"], rows), ...orders];
 }
 
+// A hold or a failed payment changes no balance of `account`, but it is in the history of the account that paid its fee.
+// Each page searches a bounded part of that.
+async function createOtherRecordList(catalog, { id: account, wallet, asset }) {
+  if (asset === FEE_ASSET) return [];
+  const feeAccount = (await catalog.callMethod("getWallet", { wallet })).accounts.find((item) => item.asset === FEE_ASSET).id;
+  const isRelevant = ({ legs }) => legs.some(({ from, to }) => [from, to].includes(account));
+  const isMissing = (record) =>
+    !listEvents(record, "debit", "credit").some((event) => event.account === account) && decodeInstruction(record).parts.some(isRelevant);
+  const readPage = async (cursor) => {
+    const page = await catalog.callMethod("getHistory", { account: feeAccount, cursor, limit: SEARCH_PAGE_SIZE });
+    return { ...page, items: page.items.filter(isMissing), isSearch: true };
+  };
+  const createPageTable = async (records) => createRecordTable(await loadRecords(catalog, records, isRelevant), catalog);
+  return createPagedList("Holds and failed payments whose fee this wallet paid", readPage, createPageTable);
+}
+
 function parseId(text) {
   if (!/^\s*\d+\s*$/.test(text) || Number(text) > MAX_ID) {
     throw new Error(`the value is "${text}", expected a whole number up to ${MAX_ID}`);
@@ -118,7 +139,9 @@ function parseHexadecimal(subject, text) {
 export const QUERIES = {
   async transaction(catalog, text) {
     const record = await catalog.callMethod("getTransaction", { id: parseHexadecimal("transaction id", text) });
-    return record ? createRecordDetails((await loadRecords(catalog, [record]))[0], catalog) : [createAbsenceText(catalog)];
+    if (!record) return [createAbsenceText(catalog)];
+    const [loaded] = await loadRecords(catalog, [record]);
+    return createRecordDetails({ ...loaded, placementLink: await createPlacementLink(catalog, loaded) }, catalog);
   },
   // Pasted text often has stray spaces, but a reference may also have been sent with them.
   async reference(catalog, text) {
@@ -127,16 +150,18 @@ export const QUERIES = {
       createRecordList(catalog, `Reference “${reference}”`, "findTransactions", { reference, includeFailed: true }, createReferenceTable, (part) => part.reference === reference);
     const lists = (await Promise.all([...new Set([text.trim() || text, text])].map(createList))).flat();
     const absence =
-      `No payment with this reference has applied up to slot ${catalog.slot}. Either it has not executed and may still apply, ` +
-      "or it failed within a payment batch before rules version 6, which the payer's history shows.";
+      `No payment with this reference has applied up to slot ${catalog.slot}. The search needs the whole reference, in the same ` +
+      "letter case. A payment that was sent may still apply, and the payer's history also shows older batches' failed payments.";
     return lists.length ? lists : [createElement("p", {}, absence)];
   },
   async account(catalog, text) {
     const account = parseId(text);
-    const balances = await createBalances(catalog, [await catalog.callMethod("getBalance", { account })]);
+    const info = await catalog.callMethod("getBalance", { account });
+    const balances = await createBalances(catalog, [info]);
     const createHistoryTable = (records) => createRecordTable(records, catalog, account);
     const isRelevant = ({ legs }) => legs.some(({ from, to }) => [from, to].includes(account));
-    return [...balances, ...(await createRecordList(catalog, "History", "getHistory", { account }, createHistoryTable, isRelevant))];
+    const history = await createRecordList(catalog, "History", "getHistory", { account }, createHistoryTable, isRelevant);
+    return [...balances, ...history, ...(await createOtherRecordList(catalog, info))];
   },
   async wallet(catalog, text) {
     const wallet = await catalog.resolveWallet(text);

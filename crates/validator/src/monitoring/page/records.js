@@ -45,10 +45,16 @@ function createHoldState(record, catalog) {
   const formatFunds = (amount) => catalog.formatFunds(amount, placed.from);
   const unknownNote = capturedAmount === null ? ", total of captures unavailable" : "";
   const capturedNote = capturedAmount ? `, ${formatFunds(capturedAmount)} captured` : unknownNote;
-  if (hold) return `open until ${catalog.formatExpiry(hold)}, ${formatFunds(hold.amount)} held${capturedNote}`;
-  const { reason } = findHoldEvent(ending, placed);
+  const { reason, amount } = hold ?? findHoldEvent(ending, placed);
+  // The amount of an ending includes its own capture.
+  const debits = reason === "captured" ? listEvents(ending, "debit") : [];
+  const remainder = debits.reduce((rest, debit) => rest - BigInt(debit.amount), BigInt(amount));
+  const addedAmount = capturedAmount === null ? 0n : capturedAmount + remainder - BigInt(placed.amount);
+  const addedNote = addedAmount ? `, ${formatFunds(addedAmount)} added` : "";
+  if (hold) return `open until ${catalog.formatExpiry(hold)}, ${formatFunds(amount)} held${capturedNote}${addedNote}`;
   const hasTotal = reason === "captured" && capturedAmount;
-  const text = hasTotal ? `captured ${formatFunds(capturedAmount)} at ${formatTime(ending)}` : `${reason} at ${formatTime(ending)}${capturedNote}`;
+  const outcome = hasTotal ? `captured ${formatFunds(capturedAmount)} at ${formatTime(ending)}` : `${reason} at ${formatTime(ending)}${capturedNote}`;
+  const text = outcome + addedNote + (remainder ? `, ${formatFunds(remainder)} released` : "");
   return ending.wallet === null ? text : createLink("transaction", ending.receipt.id, text);
 }
 
@@ -117,13 +123,19 @@ function describeFills(record, catalog, wallet, events = record.receipt.events) 
   return [...fills.slice(0, MAX_LISTED_EVENTS).map(describeFill), ...omitted];
 }
 
+// A failed order may name a market that does not exist.
+function describeOrders({ market, quotes = [] }, catalog) {
+  const formatQuote = (quote) => (catalog.markets[market] ? catalog.formatLots({ ...quote, market }) : `${quote.quantity} lots at ${quote.price}`);
+  return quotes.map((quote) => `${quote.side} ${formatQuote(quote)}`);
+}
+
 // Returns a line with the payer, the payee and the amount of each leg, and one for each instruction of a batch that has no leg.
 function listPartyLines(record, catalog) {
   return record.parts.flatMap((part) => {
     const listLegCells = (leg) => [createParty(catalog, part, leg.from), createParty(catalog, part, leg.to), createLegAmount(record, catalog, part, leg)];
     if (part.legs.length || !record.isBatch) return part.legs.map((leg) => ({ part, cells: listLegCells(leg) }));
     const fills = describeFills(record, catalog, record.wallet, part.events);
-    return { part, cells: [catalog.createWalletLink(record.wallet, ""), createParty(catalog, part), createLines(fills.length ? fills : [part.kind])] };
+    return { part, cells: [catalog.createWalletLink(record.wallet, ""), createParty(catalog, part), createLines(fills.length ? fills : [part.kind, ...describeOrders(part, catalog)])] };
   });
 }
 
@@ -148,9 +160,11 @@ export function createRecordDetails(record, catalog) {
     ["Type", [describeKind(record)]],
     ["Result", [createResult(record)]],
     ...(record.holdState ? [["Hold", [createHoldState(record, catalog)]]] : []),
+    ...(record.placementLink ? [["Hold", [record.placementLink]]] : []),
     ...part.legs.flatMap((leg) => [...listPartyFields("Payer", leg.from, leg), ...listPartyFields("Payee", leg.to, leg)]),
     ...listEvents(record, "hold_changed").map((change) => ["Hold afterwards", [describeChange(change)]]),
     ...(part.market === undefined ? [] : [["Market", [catalog.formatMarket(part.market)]]]),
+    ...describeOrders(part, catalog).map((text) => ["Order", [text]]),
     ...describeFills(record, catalog, record.wallet, part.events).map((text) => ["Fill", [`wallet ${record.wallet} ${text}`]]),
     ...listEvents(record, "account_frozen").map(({ account }) => ["Account", [createLink("account", account), " of ", catalog.createOwnerLink(account)]]),
     ...listEvents(record, "fee").map((fee) => ["Fee", createFee(fee)]),
@@ -225,6 +239,13 @@ async function findPlacement(catalog, hold) {
   const params = { wallet: catalog.accounts.get(hold.from).wallet, nonce: hold.holdId };
   const record = await catalog.callMethod("getTransactionByNonce", params).catch(() => null);
   return record && listEvents(record, "hold_placed").some(({ from }) => from === hold.from) ? record : null;
+}
+
+// Returns a link to the hold that `record` extends, captures or voids, if it does.
+export async function createPlacementLink(catalog, record) {
+  const hold = record.parts[0]?.legs.find(({ from, holdId }) => holdId !== undefined && catalog.accounts.has(from));
+  const placement = hold && (await findPlacement(catalog, { from: hold.from, holdId: Number(hold.holdId) }));
+  return placement && createLink("transaction", placement.receipt.id, `${hold.holdId}, placed at ${formatTime(placement)}`);
 }
 
 export async function createHoldTable(holds, catalog) {

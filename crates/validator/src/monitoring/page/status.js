@@ -100,8 +100,10 @@ function showProgress(earlier, latest) {
   setText("validator", `validator ${node.validator}`);
   setText("chain", `Chain ${latest.chainName} · ${latest.chainId.slice(0, 16)}`);
   // Consensus publishes its slot less often than the store advances.
-  setText("current-slot", formatInteger(Math.max(node.currentSlot, confirmedSlot)));
-  setText("current-detail", `led by validator ${node.leader}`);
+  const currentSlot = Math.max(node.currentSlot, confirmedSlot);
+  const [, leader] = latest.leaders.find(([windowIndex]) => windowIndex === Math.floor(currentSlot / SLOTS_PER_WINDOW)) ?? [];
+  setText("current-slot", formatInteger(currentSlot));
+  setText("current-detail", leader === undefined ? "" : `led by validator ${leader}`);
   setText("confirmed-slot", formatInteger(confirmedSlot));
   setText("confirmed-detail", `executed up to ${formatInteger(node.executedSlot)}`);
   setText("finalized-slot", formatInteger(finalizedSlot));
