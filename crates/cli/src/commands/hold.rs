@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use mesa_api::methods::GetWallet;
-use mesa_api::{AssetInfo, ErrorCode, EventInfo, HoldInfo, ReadOptions};
+use mesa_api::{AssetInfo, Commitment, ErrorCode, EventInfo, HoldInfo, ReadOptions};
 use mesa_client::{Client, ClientError};
 use mesa_types::limits::MAX_HOLD_LIFETIME_SLOTS;
 use mesa_types::{AssetId, Instruction, Slot, WalletId};
@@ -19,7 +19,7 @@ use crate::wallet::catalog::{
 };
 use crate::wallet::format::format_table;
 use crate::wallet::keys::{OwnerArguments, WalletArgument, parse_wallet};
-use crate::wallet::network::NetworkArguments;
+use crate::wallet::network::{CommitmentArgument, NetworkArguments};
 use crate::wallet::run_future;
 use crate::wallet::sender::{Sender, SignerArguments};
 
@@ -87,7 +87,13 @@ enum Command {
         signer: SignerArguments,
     },
     /// List the holds from and to a wallet.
-    List(OwnerArguments),
+    List {
+        #[command(flatten)]
+        owner: OwnerArguments,
+        /// The state to read.
+        #[arg(long, value_enum, default_value = "confirmed")]
+        commitment: CommitmentArgument,
+    },
 }
 
 #[derive(clap::Args)]
@@ -114,10 +120,11 @@ async fn list_holds<'a>(
     client: &Client,
     catalog: &'a Catalog,
     wallet: WalletId,
+    options: ReadOptions,
 ) -> anyhow::Result<Vec<ResolvedHold<'a>>> {
     let mut resolved = Vec::new();
-    for account in client.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await?.value.accounts {
-        let (holds, _, slot) = read_account_holds(client, account.id, ReadOptions::CONFIRMED).await?;
+    for account in client.read(&GetWallet { wallet }, options).await?.value.accounts {
+        let (holds, _, slot) = read_account_holds(client, account.id, options).await?;
         let accounts =
             read_accounts(client, holds.iter().flat_map(|hold| [hold.from, hold.to]), slot).await?;
         let asset = catalog.get_asset(account.asset)?;
@@ -141,7 +148,9 @@ async fn find_verified_hold<'a>(
     id: u64,
 ) -> anyhow::Result<ResolvedHold<'a>> {
     // Both parties list a hold, and a private node shows only the sender's list.
-    let mut holds = list_holds(client, &sender.catalog, sender.wallet.get_id()).await?.into_iter();
+    let mut holds = list_holds(client, &sender.catalog, sender.wallet.get_id(), ReadOptions::CONFIRMED)
+        .await?
+        .into_iter();
     let hold = holds.find(|found| (found.from, found.to, found.hold.hold_id) == (from, to, id));
     let found = hold.with_context(|| format!("wallet {from} has no live hold {id} for wallet {to}"))?;
     let owners = [(found.hold.from, from, found.asset.id), (found.hold.to, to, found.asset.id)];
@@ -289,18 +298,29 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
                     sender.get_client().retry_on_each_node(find_hold).await?.hold;
                 sender.execute_instruction(Instruction::VoidHold { from, to, hold_id }, output).await
             }
-            Command::List(owner) => {
+            Command::List { owner, commitment } => {
                 let client = network.connect_client().await?;
-                show_holds(owner.resolve_wallet(&client).await?, &client, output).await
+                show_holds(
+                    owner.resolve_wallet(&client).await?,
+                    &client,
+                    Commitment::from(commitment).into(),
+                    output,
+                )
+                .await
             }
         }
     })
 }
 
-async fn show_holds(wallet: WalletId, client: &Client, output: OutputFormat) -> anyhow::Result<()> {
+async fn show_holds(
+    wallet: WalletId,
+    client: &Client,
+    options: ReadOptions,
+    output: OutputFormat,
+) -> anyhow::Result<()> {
     let catalog = Catalog::read(client).await?;
     let (mut objects, mut rows) = (Vec::new(), Vec::new());
-    for ResolvedHold { hold, from, to, asset, .. } in list_holds(client, &catalog, wallet).await? {
+    for ResolvedHold { hold, from, to, asset, .. } in list_holds(client, &catalog, wallet, options).await? {
         let (id, amount, expiry_slot) =
             (hold.hold_id, format_amount(hold.amount, asset.decimals), hold.expiry_slot);
         objects.push(json!({

@@ -1,8 +1,8 @@
 //! `mesa transaction`: looks up transactions by id or by payment reference.
 
 use anyhow::{Context, bail, ensure};
-use mesa_api::methods::{FindTransactions, GetSlot, GetTransaction};
-use mesa_api::{ErrorCode, ReadMethod, ReadOptions, Response, TransactionRecord};
+use mesa_api::methods::{FindTransactions, GetHold, GetSlot, GetTransaction};
+use mesa_api::{ErrorCode, EventInfo, HoldState, ReadMethod, ReadOptions, Response, TransactionRecord};
 use mesa_client::{Client, ClientError, Outcome, Resolution};
 use mesa_types::{Code, Transaction, TransactionId};
 
@@ -133,12 +133,62 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
                 describe_continuation(&page).map_or(String::new(), |line| format!(". {line}"))
             );
         }
-        let mut paragraphs = Vec::new();
+        let (mut paragraphs, mut holds) = (Vec::new(), Vec::new());
         for record in &page.items {
             paragraphs.push(format_record(&client, &catalog, record, false).await?);
+            if let Some(hold) = read_placed_hold(&client, record, catalog_options).await {
+                paragraphs.push(format_placed_hold(&client, &catalog, &hold).await?);
+                holds.push(hold);
+            }
         }
         paragraphs.extend(describe_continuation(&page));
-        output.print_result(&page, || paragraphs.join("\n\n"))
+        output.print_result(&SearchReport { page: &page, holds }, || paragraphs.join("\n\n"))
+    })
+}
+
+#[derive(serde::Serialize)]
+struct SearchReport<'a, P> {
+    #[serde(flatten)]
+    page: &'a P,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    holds: Vec<PlacedHold>,
+}
+
+/// What has become of a hold. Its void or expiry has no reference, so the search does not list that.
+#[derive(serde::Serialize)]
+struct PlacedHold {
+    #[serde(flatten)]
+    key: GetHold,
+    #[serde(flatten)]
+    state: Option<HoldState>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    error: Option<String>,
+}
+
+async fn read_placed_hold(
+    client: &Client,
+    record: &TransactionRecord,
+    options: ReadOptions,
+) -> Option<PlacedHold> {
+    let key = record.receipt.events.iter().find_map(|event| match *event {
+        EventInfo::HoldPlaced { from, hold_id, .. } => Some(GetHold { from, hold_id }),
+        _ => None,
+    })?;
+    Some(match client.read_once(&key, options).await {
+        Ok(response) => PlacedHold { key, state: Some(response.value), error: None },
+        Err(error) => PlacedHold { key, state: None, error: Some(error.to_string()) },
+    })
+}
+
+async fn format_placed_hold(client: &Client, catalog: &Catalog, hold: &PlacedHold) -> anyhow::Result<String> {
+    let id = hold.key.hold_id;
+    Ok(match (&hold.state, &hold.error) {
+        (Some(HoldState { hold: Some(_), .. }), _) => format!("Hold {id} is still open"),
+        (Some(HoldState { ending: Some(ending), .. }), _) => {
+            format!("Hold {id} has ended:\n{}", format_record(client, catalog, ending, false).await?)
+        }
+        (_, Some(error)) => format!("The state of hold {id} is unknown: {}", escape_for_terminal(error)),
+        _ => format!("Hold {id} is no longer open"),
     })
 }
 

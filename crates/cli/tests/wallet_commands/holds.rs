@@ -69,3 +69,18 @@ fn partial_capture_needs_no_history() {
     assert_eq!(shell.read_balance("bob", "EUR"), "1000005.00");
     assert_eq!(shell.run_json("hold list bob")[0]["amount"], "15.00");
 }
+
+#[test]
+fn search_by_reference_shows_how_a_hold_has_ended() {
+    let shell = Shell::start(1);
+    shell.run_text("hold place --key alice --to bob --amount 5 --reference R1 --expires-in 1h");
+    assert!(shell.run_text("transaction --reference R1").contains("Hold 0 is still open"));
+    for commitment in ["confirmed", "finalized"] {
+        assert!(shell.run_text(&format!("hold list alice --commitment {commitment}")).contains("5.00"));
+    }
+    shell.run_text("hold void --key bob --from alice --id 0");
+    assert!(shell.run_text("transaction --reference R1").contains("Hold 0 has ended"));
+    let report = shell.run_json("transaction --reference R1");
+    let events = report["holds"][0]["ending"]["receipt"]["events"].as_array().unwrap();
+    assert_eq!(events.last().unwrap()["reason"], "voided");
+}
