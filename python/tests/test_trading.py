@@ -14,7 +14,12 @@ async def test_stream_reports_a_reduction_a_fill_and_an_expiry(
     first_order = instructions.place_expiring_order(0, Quote(1, "sell", 100, 9), 2**40, "post_only")
     await alice.execute_instructions([instructions.deposit(0, ALICE_ACME, 20), first_order], "confirmed")
     async with await client.subscribe(models.OrdersTopic(alice.id), "confirmed") as notifications:
-        orders, snapshot = LocalOrders(), (await anext(notifications)).update
+        first = await anext(notifications)
+        orders, snapshot = LocalOrders(), first.update
+        assert (
+            first.timestamp_ms
+            == (await client.get_block(first.context.height, commitment="confirmed")).value.timestamp_ms
+        )
         assert isinstance(snapshot, models.OrdersSnapshot)
         assert snapshot.seats[0].orders == [models.Order(1, "sell", 100, 9, 0, 2**40)]
         orders.apply_update(snapshot)

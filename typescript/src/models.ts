@@ -44,7 +44,10 @@ export interface WalletInfo {
   id: number;
   key: string;
   tradeKey: string | null;
+  /** It is 0 if `isHidden`. */
   nonce: number;
+  /** Whether the client's keys may not see the wallet's nonce. */
+  isHidden: boolean;
   accounts: Account[];
 }
 
@@ -86,7 +89,8 @@ export interface HistoryPage {
   previousChainId: string | null;
 }
 
-export interface WireWallet extends Omit<WalletInfo, "accounts" | "tradeKey"> {
+export interface WireWallet extends Omit<WalletInfo, "accounts" | "tradeKey" | "isHidden"> {
+  isHidden?: boolean;
   tradeKey?: string | null;
   accounts: {
     id: number;
@@ -111,12 +115,20 @@ export function decodeAmount(text: unknown): bigint {
   return BigInt(text);
 }
 
-export function decodeWallet({ id, key, tradeKey, nonce, accounts }: WireWallet): WalletInfo {
+export function decodeWallet({
+  id,
+  key,
+  tradeKey,
+  nonce,
+  isHidden = false,
+  accounts,
+}: WireWallet): WalletInfo {
   return {
     id,
     key,
     tradeKey: tradeKey ?? null,
     nonce,
+    isHidden,
     accounts: accounts.map(({ id, asset, balance, held, isFrozen = false, isHidden }) => ({
       id,
       asset,

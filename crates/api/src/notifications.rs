@@ -67,6 +67,10 @@ define_objects! {
         /// The block's id. Only a history that was recorded from release 0.3.0 lacks it.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub block_id: Option<BlockId>,
+        /// The block's time, on the topics `book`, `trades`, `fills` and `orders`. A heartbeat has none, and neither has a
+        /// node of release 0.5.0.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub timestamp_ms: Option<u64>,
         /// The height of the subscription's previous notification, or the height that it started after.
         pub previous_height: u64,
         /// The content.

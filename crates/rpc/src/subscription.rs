@@ -61,6 +61,15 @@ pub(crate) async fn check_cursor(
     Ok(())
 }
 
+/// Returns the time of the block at `height` if the items of `update` have none. Before rules version 5, a time needs
+/// earlier blocks, whose pruning must not end a subscription.
+fn find_update_time(backend: &Backend, height: u64, update: &Update) -> Option<u64> {
+    match update {
+        Update::Slot | Update::Block(_) | Update::Transactions { .. } | Update::Postings { .. } => None,
+        _ => backend.block_clock.get_time(&backend.store, height).ok(),
+    }
+}
+
 pub(crate) struct Subscription {
     request: Subscribe,
     /// The block at which the subscription was accepted.
@@ -98,24 +107,26 @@ impl Subscription {
         let commitment = request.commitment;
         let level = to_level(commitment);
         let job_client = client.clone();
-        let start_with_snapshot = move |request: Subscribe, position: ChainPosition, update| {
-            let start = to_context(position, commitment);
-            let notification = Notification {
-                subscription: request.subscription,
-                context: start,
-                block_id: Some(position.block_id),
-                previous_height: start.height,
-                update,
-                complete_after_height: None,
-                new_customers: Vec::new(),
+        let start_with_snapshot =
+            move |backend: &Backend, request: Subscribe, position: ChainPosition, update| {
+                let start = to_context(position, commitment);
+                let notification = Notification {
+                    subscription: request.subscription,
+                    context: start,
+                    block_id: Some(position.block_id),
+                    timestamp_ms: find_update_time(backend, position.height, &update),
+                    previous_height: start.height,
+                    update,
+                    complete_after_height: None,
+                    new_customers: Vec::new(),
+                };
+                Ok(Self {
+                    request,
+                    start,
+                    snapshot: Some(encode_update(&job_client, notification)?),
+                    replay: None,
+                })
             };
-            Ok(Self {
-                request,
-                start,
-                snapshot: Some(encode_update(&job_client, notification)?),
-                replay: None,
-            })
-        };
         match request.topic {
             Topic::Book { market } if request.after_height.is_none() => {
                 let read_snapshot = move |backend: &Backend| {
@@ -123,14 +134,14 @@ impl Subscription {
                     let (position, book) =
                         (view.get_position(), read_book(backend, &view, market, usize::MAX)?);
                     drop(view);
-                    start_with_snapshot(request, position, Update::BookSnapshot(book))
+                    start_with_snapshot(backend, request, position, Update::BookSnapshot(book))
                 };
                 return backend.run_read(client, read_snapshot).await;
             }
             Topic::Orders { wallet } if request.after_height.is_none() => {
                 let read_snapshot = move |backend: &Backend| {
                     let (position, snapshot) = retry_outdated(|| read_seats(backend, wallet, commitment))?;
-                    start_with_snapshot(request, position, snapshot)
+                    start_with_snapshot(backend, request, position, snapshot)
                 };
                 return backend.run_read(client, read_snapshot).await;
             }
@@ -370,6 +381,7 @@ impl Cursor {
                 subscription,
                 context,
                 block_id,
+                timestamp_ms: find_update_time(backend, height, &update),
                 previous_height,
                 update,
                 complete_after_height,

@@ -235,6 +235,8 @@ class WalletInfo(_Model):
     trade_nonce: int = FIRST_TRADE_NONCE
     is_trade_key_granted: bool = False
     """Whether the trade key uses `trade_nonce`. Otherwise it shares `nonce`."""
+    is_hidden: bool = False
+    """Whether a private node withholds the nonces and the policy, which then have their defaults."""
 
     def get_nonce(self, is_trade: bool) -> int:
         return self.trade_nonce if is_trade else self.nonce
@@ -800,5 +802,7 @@ class Notification(_Model):
     previous_height: int
     update: Update
     block_id: str
+    timestamp_ms: int | None = None
+    """The block's time, with an update of a book, of trades or of orders."""
     complete_after_height: int | None = None
     new_customers: tuple[int, ...] = ()

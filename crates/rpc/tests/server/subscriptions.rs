@@ -215,10 +215,11 @@ async fn order_events_are_complete_and_ordered_across_a_failover() {
     }
     let mut trades = replay_topic(Topic::Trades { market }).await;
     for taker_order_id in ["1", "2", "4", "8"] {
-        assert_eq!(
-            json!(receive_change(&mut trades).await.update)["trades"][0]["takerOrderId"],
-            taker_order_id
-        );
+        let notification = receive_change(&mut trades).await;
+        assert_eq!(json!(notification.update)["trades"][0]["takerOrderId"], taker_order_id);
+        let block =
+            client.call(&mesa_api::methods::GetBlock { height: Some(notification.context.height) }).await;
+        assert_eq!(notification.timestamp_ms, Some(block.unwrap().value.timestamp_ms));
     }
 }
 

@@ -142,6 +142,9 @@ fn receive_update(
             &json!({"blockId": hex::encode(block.head.block_id)}),
         )?;
     }
+    if notification.get("timestampMs").is_some() {
+        session.get_message_checker().check_block_time(notification, height)?;
+    }
     Ok((height, notification["update"].take()))
 }
 
