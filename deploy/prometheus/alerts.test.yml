@@ -44,6 +44,7 @@ tests:
       - { series: 'mesa_max_rules_version{job="mesa",instance="other"}', values: 2x60 }
       - { series: 'mesa_rpc_refusals_total{job="mesa",resource="subscriptions"}', values: 0x60 }
       - { series: 'mesa_rpc_evictions_total{job="mesa"}', values: 0x60 }
+      - { series: 'mesa_rpc_certificate_expiry_timestamp_seconds{job="mesa"}', values: 0x60 }
       - { series: 'mesa_served_check_answers_total{job="mesa"}', values: 0+100x60 }
       - { series: 'mesa_served_check_cpu_seconds_total{job="mesa"}', values: 1+1x60 }
       - { series: 'mesa_disk_growth_bytes_per_second{job="mesa"}', values: 0x60 }
@@ -97,6 +98,7 @@ tests:
       - { series: 'mesa_max_rules_version{job="mesa",instance="other"}', values: 2x60 }
       - { series: 'mesa_rpc_refusals_total{job="mesa",resource="subscriptions"}', values: 0+100x60 }
       - { series: 'mesa_rpc_evictions_total{job="mesa"}', values: 0+100x60 }
+      - { series: 'mesa_rpc_certificate_expiry_timestamp_seconds{job="mesa"}', values: 86400x60 }
       - { series: 'mesa_served_check_answers_total{job="mesa",instance="other"}', values: 7x60 }
       - { series: 'mesa_served_check_cpu_seconds_total{job="mesa",instance="other"}', values: 1+1x60 }
       - { series: 'mesa_state{job="mesa",instance="other",state="ready"}', values: 1x60 }
@@ -123,6 +125,7 @@ tests:
           - { labels: '{alertname="MesaWrongAnswer"}', value: 1 }
           - { labels: '{alertname="MesaContradiction"}', value: 1 }
           - { labels: '{alertname="MesaRefusingEveryone"}', value: 1 }
+          - { labels: '{alertname="MesaCertificateExpiring"}', value: 1 }
           - { labels: '{alertname="MesaStorageDamage"}', value: 1 }
           - { labels: '{alertname="MesaHistoryNotRepaired"}', value: 1 }
           - { labels: '{alertname="MesaArchiveLag"}', value: 1 }

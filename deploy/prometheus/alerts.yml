@@ -226,6 +226,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} closes connections to make room for others."
 
+      - alert: MesaCertificateExpiring
+        expr: (mesa_rpc_certificate_expiry_timestamp_seconds > 0) - time() < 7 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The TLS certificate of {{ $labels.instance }} expires within a week. Replace it, and send SIGHUP."
+
       - alert: MesaServedCheckStopped
         expr: changes(mesa_served_check_answers_total[5m]) == 0 and mesa_served_check_cpu_seconds_total > 0 and ignoring (state) mesa_state{state="ready"} == 1
         for: 1m

@@ -37,7 +37,9 @@ async def test_wallet_pays_and_is_notified_across_the_expiry_of_its_tokens(clust
         assert isinstance(outcome, models.Executed)
         assert (await client.get_verified_receipt(outcome.receipt.id)).value.code == "insufficient_funds"
         assert (await client.get_verified_balance(source.id)).value.balance == source.balance - 10
-        assert (await client.get_verified_wallet(2)).key == cluster.read_key("bob").public_key
+        assert (await client.get_verified_wallet(1)).key == cluster.read_key("alice").public_key
+        with pytest.raises(RpcError, match="needs a token of its owner"):
+            await client.get_verified_wallet(2)
         assert (await client.get_verified_catalog()).value.assets == (await client.get_assets()).value
         with pytest.raises(RpcError, match="needs a token of its owner"):
             await client.get_verified_balance(payee.id)

@@ -46,8 +46,7 @@ def test_stalled_node_notices_a_step_of_its_clock(network: Network) -> None:
     assert present_token(validator, 3600) == "catching_up"
 
 
-@known_issue
-def test_known_issue_node_without_new_blocks_judges_tokens_by_its_wrong_clock(network: Network) -> None:
+def test_node_without_any_block_notices_a_step_of_its_clock(network: Network) -> None:
     """Only one validator of two runs, so it confirms no block."""
     validator, _ = network.create_validators(2)
     link = preload_clock_offset(network, 0)
@@ -56,5 +55,15 @@ def test_known_issue_node_without_new_blocks_judges_tokens_by_its_wrong_clock(ne
     assert present_token(validator, 3600) is None
     link.unlink()
     link.symlink_to("7200")
-    if present_token(validator, 3600) == "unauthorized":
-        raise KnownIssueError("a valid token is refused with an error that is not retryable")
+    assert present_token(validator, 3600) == "catching_up"
+
+
+@known_issue
+def test_known_issue_node_that_starts_with_a_slow_clock_accepts_expired_tokens(network: Network) -> None:
+    """Only one validator of two runs, so it confirms no block."""
+    validator, _ = network.create_validators(2)
+    preload_clock_offset(network, -7200)
+    network.start_node(validator, "rpc.access = 'private'")
+    wait_until("the validator answers", lambda: "result" in post_request(validator.address, "getChallenge"))
+    if present_token(validator, -3600) is None:
+        raise KnownIssueError("a token that expired an hour ago is accepted")

@@ -1,6 +1,5 @@
-"""Open bugs of the commands and of access control."""
+"""Tokens of a listed node, and the helpers of the tests of open bugs."""
 
-import contextlib
 import json
 import os
 import subprocess
@@ -9,9 +8,9 @@ import urllib.request
 from pathlib import Path
 from typing import Any
 
+import pytest
 from conftest import PROGRAM, Cluster, run_cluster
-from known_issues import KnownIssueError, known_issue
-from test_faults import BOB_EUR, BOB_USD, INITIAL_BALANCE, TEST_TIMEOUT_SECONDS
+from test_faults import BOB_EUR, INITIAL_BALANCE, TEST_TIMEOUT_SECONDS
 from test_successors import run_proxy
 
 from mesa_client import Client, ClientOptions, MesaError
@@ -55,57 +54,26 @@ async def read_bobs_credit(cluster: Cluster) -> int:
     return max(balances) - INITIAL_BALANCE
 
 
-@known_issue
-async def test_known_issue_listed_node_reuses_a_token_on_another_node(tmp_path: Path) -> None:
+async def test_listed_node_can_neither_relay_nor_reuse_a_token(tmp_path: Path) -> None:
+    """The listed node is `localhost`, and the other one `127.0.0.1`."""
     tokens: list[str] = []
 
     def record_tokens(request: Any) -> None:
         if request["method"] == "authenticate":
             tokens.extend(request["params"]["tokens"])
 
-    with run_cluster(tmp_path / "mesa-data", 2, tuning=PRIVATE_TUNING) as cluster:
+    tuning = [*PRIVATE_TUNING, 'rpc.host_names=["127.0.0.1"]']
+    with run_cluster(tmp_path / "mesa-data", 1, tuning=tuning) as cluster:
         options = ClientOptions(chain_id=cluster.chain_id, retry_timeout=TEST_TIMEOUT_SECONDS)
+        async with await Client.connect(cluster.addresses[0], options) as client:
+            client.add_access_key(cluster.read_key("bob"))
+            assert (await client.get_balance(BOB_EUR)).value.balance == INITIAL_BALANCE
         async with run_proxy(cluster.addresses[0]) as listed_node:
             listed_node.alter_request = record_tokens
-            async with await Client.connect(listed_node.address, options) as client:
+            address = listed_node.address.replace("127.0.0.1", "localhost")
+            async with await Client.connect(address, options) as client:
                 client.add_access_key(cluster.read_key("bob"))
-                assert (await client.get_balance(BOB_EUR)).value.balance == INITIAL_BALANCE
-        # The library repeats its read until the other node is ready.
-        async with await Client.connect(cluster.addresses[1], options) as client:
-            client.add_access_key(cluster.read_key("alice"))
-            await client.get_wallet(1)
-        anonymous, replayed = (
-            post_request(cluster.addresses[1], "getBalance", token, account=BOB_EUR, minContextSlot=0)
-            for token in (None, tokens[-1])
-        )
-    assert anonymous["error"]["data"]["name"] == "unauthorized"
-    if "result" in replayed:
-        assert int(replayed["result"]["value"]["balance"]) == INITIAL_BALANCE
-        raise KnownIssueError("validator 1 has shown a balance for a token that was sent to validator 0")
-    assert replayed["error"]["data"]["name"] == "unauthorized"
-
-
-@known_issue
-async def test_known_issue_listed_node_sends_its_own_read_with_a_relayed_token(tmp_path: Path) -> None:
-    """The token is presented only to the node that gave the challenge, so no claim in it can prevent this."""
-    balances: dict[int, int] = {}
-
-    def replace_account(request: Any) -> None:
-        if request["method"] == "getBalance" and not balances:
-            request["params"]["account"] = BOB_USD
-
-    def record_balance(method: str, message: Any) -> None:
-        if method == "getBalance" and "result" in message:
-            balances[message["result"]["value"]["id"]] = int(message["result"]["value"]["balance"])
-
-    with run_cluster(tmp_path / "mesa-data", 1, tuning=PRIVATE_TUNING) as cluster:
-        options = ClientOptions(chain_id=cluster.chain_id, retry_timeout=TEST_TIMEOUT_SECONDS)
-        async with run_proxy(cluster.addresses[0]) as listed_node:
-            listed_node.alter_request, listed_node.alter_message = replace_account, record_balance
-            async with await Client.connect(listed_node.address, options) as client:
-                client.add_access_key(cluster.read_key("bob"))
-                with contextlib.suppress(MesaError):
+                with pytest.raises(MesaError, match="the token's host is localhost"):
                     await client.get_balance(BOB_EUR)
-    if BOB_USD in balances:
-        assert balances[BOB_USD] == INITIAL_BALANCE
-        raise KnownIssueError("the listed node has read a balance that its client did not request")
+        replayed = post_request(cluster.addresses[0], "getBalance", tokens[-1], account=BOB_EUR)
+    assert replayed["error"]["data"]["name"] == "forbidden"

@@ -1,5 +1,7 @@
 //! Proves who controls a wallet: its keys and its guardians.
 
+pub(crate) mod isolated;
+
 use futures_util::future::try_join;
 use mesa_api::methods::GetWallet;
 use mesa_api::{ErrorCode, PolicyProofInfo, ReadOptions, Response, RpcError, WalletInfo};
@@ -174,6 +176,7 @@ impl Client {
         options: ReadOptions,
     ) -> Result<Response<ProvenWallet>, ClientError> {
         let (context, proof, commitment) = self.read_account_proof(connection, account, options).await?;
+        let is_isolated = isolated::is_isolated(&proof, &commitment);
         let record = proof.owner.and_then(|owner| {
             let leaf = Hash::digest(&[&owner.record.0, &[0; 128 - size_of::<Wallet>()]]);
             let record = bytemuck::try_pod_read_unaligned::<Wallet>(&owner.record.0).ok();
@@ -198,6 +201,10 @@ impl Client {
             "the trade sequence is not part of the block's state",
         )?;
         let trade_sequence = sequence.map(|proven| proven.record);
-        Ok(Response { context, value: ProvenWallet { record, policy, trade_sequence } })
+        let value = ProvenWallet { record, policy, trade_sequence };
+        if is_isolated {
+            Box::pin(self.confirm_isolated_wallet(wallet, &value, context)).await?;
+        }
+        Ok(Response { context, value })
     }
 }

@@ -24,6 +24,7 @@ use tokio::sync::SetOnce;
 
 use crate::checks::require;
 use crate::proof::decode_state_commitment;
+use crate::wallet_keys::isolated::compute_shared_hash;
 use crate::{Client, ClientError, Connection, SignedTransaction};
 
 const CONCURRENT_LOOKUPS: usize = 64;
@@ -119,10 +120,11 @@ impl Client {
             self.read_checked(connection.clone(), &GetStateProof { account }, options).await?;
         let commitment = decode_state_commitment(&value.state.0)
             .ok_or_else(|| ClientError::InvalidProof("state is not a state commitment".into()))?;
+        let hashes = [Some(commitment.compute_hash()), compute_shared_hash(&value, &commitment)];
         let confirm_hash = |connection| async move {
             let method = GetBlock { height: Some(context.height) };
             let block = self.read_checked(connection, &method, build_options(context)).await?.value;
-            Ok((block.slot, block.state_hash) == (context.slot, commitment.compute_hash()))
+            Ok(block.slot == context.slot && hashes.contains(&Some(block.state_hash)))
         };
         self.confirm_answer("the state", confirm_hash).await.map(|()| (context, value, commitment))
     }

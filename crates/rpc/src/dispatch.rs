@@ -391,14 +391,11 @@ impl Route<'_> {
             GetStateProof::NAME => {
                 let (GetStateProof { account }, commitment) = self.prepare_read().await?;
                 let proof = Box::pin(proofs::prove_account(backend, client, account, commitment)).await;
-                let proof = proof.and_then(|Response { context, mut value }| {
-                    backend.apply_rule(client, |viewer| {
-                        if !viewer.can_see_account(account) {
-                            (value.owner, value.policy, value.trade_sequence) = (None, None, None);
-                        }
-                        Ok(())
-                    })?;
-                    Ok(Response { context, value: value.into() })
+                let proof = proof.and_then(|Response { context, value }| {
+                    let mut response = Response { context, value: value.into() };
+                    backend
+                        .apply_rule(client, |viewer| viewer.restrict_state_proof(account, &mut response))?;
+                    Ok(response)
                 });
                 Ok(responder.encode_read::<GetStateProof>(backend, None, || proof))
             }

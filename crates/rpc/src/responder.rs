@@ -139,7 +139,7 @@ impl Responder {
         backend: &Backend,
         mut response: Response<M::Output>,
     ) -> RpcResult<Response<M::Output>> {
-        backend.apply_rule(&self.client, |viewer| M::restrict_response(&mut response, viewer))?;
+        backend.apply_rule(&self.client, |viewer| M::restrict_output(&mut response.value, viewer))?;
         Ok(response)
     }
 

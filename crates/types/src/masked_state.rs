@@ -15,6 +15,20 @@ pub struct MaskedState {
     pub markets_root: Hash,
 }
 
+impl MaskedState {
+    /// Also removes the roots of the wallets, the policies and the trade sequences. A reader that knows one root of the
+    /// wallets could otherwise find each later nonce by trial.
+    pub fn remove_wallets(&self) -> StateCommitment {
+        let StateCommitment { wallets, markets, .. } = self.commitment;
+        StateCommitment {
+            wallets: TableCommitment { root: Hash::ZERO, ..wallets },
+            holds: TableCommitment::default(),
+            markets: TableCommitment { root: self.markets_root, ..markets },
+            ..self.commitment
+        }
+    }
+}
+
 impl MarketOpening {
     /// Returns the opening of the same market before its first deposit.
     pub fn to_masked(&self) -> Self {

@@ -587,7 +587,9 @@ class Client:
 
     async def get_verified_account(self, wallet: int | str, asset: int) -> models.Account:
         """Returns the account of `wallet` in `asset`, with a proof that it is theirs. Use it for a payee."""
-        wallet = self.parse_wallet(wallet)
+        return await self._read_verified_account(self.parse_wallet(wallet), asset, "finalized")
+
+    async def _read_verified_account(self, wallet: int, asset: int, commitment: Commitment) -> models.Account:
 
         async def read_account(connection: Connection, params: Mapping[str, Any]) -> models.Account:
             state = await self._call_checked(connection, "getWallet", params, Response[models.WalletInfo])
@@ -600,7 +602,9 @@ class Client:
                 )
             return account
 
-        return await self._retry_verified_read(_add_options({"wallet": wallet}, {}), read_account)
+        return await self._retry_verified_read(
+            _add_options({"wallet": wallet}, {"commitment": commitment}), read_account
+        )
 
     def _build_wallet_attempt(
         self, wallet: int, verify: Callable[[models.WalletInfo, models.AccountProof | models.StateProof], T]

@@ -113,10 +113,11 @@ class Wallet:
         if key.wallet is None:
             raise ValueError("key.wallet is None, expected a wallet id")
         is_key_omitted = isinstance(key, SigningKey) and not add_key(client.endpoints.access_keys, key)
-        info = await client._read_signing_wallet(key.wallet, key.public_key)
-        if is_key_omitted and any(account.is_hidden for account in info.accounts):
-            raise ValueError(KEY_LIMIT_MESSAGE)
-        return cls(client, key, info)
+        if is_key_omitted:
+            accounts = (await client.get_wallet(key.wallet, commitment="confirmed")).value.accounts
+            if any(account.is_hidden for account in accounts):
+                raise ValueError(KEY_LIMIT_MESSAGE)
+        return cls(client, key, await client._read_signing_wallet(key.wallet, key.public_key))
 
     def _copy_for_sequence(self, is_trade: bool, info: WalletInfo) -> Self:
         """Returns a wallet with the same signers that uses the trade nonces or the wallet nonces."""
@@ -141,8 +142,10 @@ class Wallet:
 
     async def set_sponsor(self, sponsor: Signer | int | str) -> None:
         """Makes a wallet pay each later fee. With its address instead of its key, use `prepare_draft`."""
-        info = await self.client._read_signing_wallet(self._register_signer(sponsor))
-        self._sponsor = info.id, info.get_account(_FEE_ASSET).id
+        account = await self.client._read_verified_account(
+            self._register_signer(sponsor), _FEE_ASSET, "confirmed"
+        )
+        self._sponsor = account.wallet, account.id
 
     def add_cosigner(self, cosigner: Signer | int | str) -> None:
         """Makes a wallet, such as a guardian, authorize each later transaction. See `set_sponsor`."""

@@ -119,9 +119,13 @@ async fn build_draft(
     let expiry_slot = client.estimate_slot_after(arguments.expires_in).await?;
     let (sequence, fee_asset) = (SequenceId { wallet, is_trade: false }, catalog.get_asset(AssetId::FEE)?);
     let account = find_account(client, wallet, fee_asset).await?.id;
+    let nonce =
+        client.get_verified_nonce(sequence, account, ReadOptions::CONFIRMED).await.with_context(|| {
+            format!("cannot read the nonce of the sender, wallet {wallet}; --sender selects another wallet")
+        })?;
     let envelope = Envelope {
         wallet,
-        nonce: client.get_verified_nonce(sequence, account, ReadOptions::CONFIRMED).await?.value,
+        nonce: nonce.value,
         expiry_slot,
         fee: client.get_min_fee(expiry_slot),
         fee_account: find_verified_account(client, fee_payer, fee_asset).await?.id,

@@ -209,7 +209,12 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
                 let address = client.get_wallet_address(wallet);
                 let info = client.call(&GetWallet { wallet }).await?.value;
                 let guardians = Catalog::read(&client).await?.format_policy(info.policy.as_ref());
+                let (nonce, guardians) = match info.is_hidden {
+                    true => ("hidden".to_owned(), "hidden".to_owned()),
+                    false => (info.nonce.to_string(), guardians),
+                };
                 let trade_key = match info.trade_key {
+                    Some(key) if info.is_hidden => key.to_string(),
                     Some(key) if info.is_trade_key_granted => {
                         format!("{key} (own nonce {})", info.trade_nonce)
                     }
@@ -218,8 +223,8 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
                 };
                 output.print_result(&WalletReport { info: &info, address }, || {
                     format!(
-                        "Wallet     {wallet}\nAddress    {address}\nKey        {}\nTrade key  {trade_key}\nNonce      {}\nGuardians  {guardians}",
-                        info.key, info.nonce
+                        "Wallet     {wallet}\nAddress    {address}\nKey        {}\nTrade key  {trade_key}\nNonce      {nonce}\nGuardians  {guardians}",
+                        info.key
                     )
                 })
             }

@@ -19,7 +19,7 @@ pub const LOCAL_DIRECTORY: &str = "mesa-data";
 #[derive(clap::Args)]
 #[command(next_help_heading = "Network")]
 pub struct NetworkArguments {
-    /// A validator's RPC address, or the https:// URL of its proxy. Repeat it, or separate addresses with commas, for failover.
+    /// A node's RPC address, or its https:// URL. Repeat it, or separate addresses with commas, for failover.
     #[arg(long, global = true, env = "MESA_RPC", hide_env_values = true, value_name = "HOST:PORT", value_delimiter = ',', default_value = DEFAULT_RPC_ADDRESS)]
     rpc: Vec<String>,
     /// After a disaster recovery, the archive of each earlier chain.

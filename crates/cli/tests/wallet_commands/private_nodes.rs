@@ -54,6 +54,54 @@ fn commands_use_their_keys_and_validators_confirm_what_has_no_proof() {
     shell.run_text("balance bob --verify --access-key mesa-data/validator-0/key.json");
 }
 
+/// Gives wallet 1 the `NONCE` in an isolated proof, which stays consistent.
+fn forge_nonce<const NONCE: u64>(value: &mut serde_json::Value) {
+    use mesa_api::encoding::Base64;
+    let mut proof: mesa_api::StateProofInfo = serde_json::from_value(value.take()).unwrap();
+    let (owner, mut state) = (proof.owner.as_mut().unwrap(), proof.state.0.to_vec());
+    let mut record = owner.record.0.to_vec();
+    record[64..72].copy_from_slice(&NONCE.to_le_bytes());
+    state[28..60]
+        .copy_from_slice(&owner.path.compute_root(1, mesa_types::Hash::digest(&[&record, &[0; 48]])).0);
+    (owner.record, proof.state) = (Base64(record.into()), Base64(state.into()));
+    *value = serde_json::json!(proof);
+}
+
+#[test]
+fn validators_refute_a_false_nonce_in_an_isolated_proof() {
+    let shell = start_private_network(4);
+    shell.run_text("transfer --key alice --to bob --amount 1 --commitment finalized");
+    shell
+        .run_text("wallet show 2 --access-key alice")
+        .lines()
+        .find(|line| *line == "Nonce      hidden")
+        .unwrap();
+    let proxies =
+        Vec::from_iter(shell.cluster.list_rpc_addresses().iter().map(|address| Proxy::start(address, None)));
+    let addresses = Vec::from_iter(proxies.iter().map(|proxy| proxy.address.as_str()));
+    for alteration in [forge_nonce::<0> as crate::proxy::Alteration, forge_nonce::<2>] {
+        proxies[0].set_faults(crate::proxy::Faults {
+            alteration: Some(("getStateProof", alteration)),
+            ..Default::default()
+        });
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let (key, wallet) =
+                (shell.cluster.get_directory().read_wallet("alice").unwrap().key, mesa_types::WalletId(1));
+            for (trusts_node, addresses) in [(true, &addresses[..1]), (false, &addresses)] {
+                let client =
+                    Client::connect(addresses, ClientOptions { trusts_node, ..ClientOptions::default() })
+                        .await
+                        .unwrap();
+                client.add_access_key(&key, None).unwrap();
+                let account = client.get_verified_account(wallet, mesa_types::AssetId::FEE).await.unwrap().id;
+                let nonce =
+                    client.get_verified_nonce(wallet.into(), account, mesa_api::ReadOptions::FINALIZED).await;
+                assert_eq!(nonce.unwrap().value == 1, !trusts_node);
+            }
+        });
+    }
+}
+
 #[test]
 fn overstated_slot_does_not_prevent_the_confirmation_of_a_payee() {
     let shell = start_private_network(4);

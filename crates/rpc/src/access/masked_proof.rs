@@ -3,8 +3,14 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use mesa_api::{BlockSummary, ErrorCode, Response, RpcError, StateProofInfo};
-use mesa_types::{BlockHeader, Hash};
+use mesa_api::{
+    BlockSummary, EncodedCatalog, EncodedTradeSequence, ErrorCode, Response, RpcError, StateProofInfo,
+};
+use mesa_types::catalog::wrap_markets_root;
+use mesa_types::merkle::MerklePath;
+use mesa_types::sequence::{TradeSequenceProof, wrap_holds_root};
+use mesa_types::state::{TableCommitment, Wallet};
+use mesa_types::{BlockHeader, Hash, WalletId};
 
 use crate::backend::{Backend, RpcResult};
 use crate::proofs::encode_state;
@@ -34,25 +40,54 @@ impl StateMask {
     }
 }
 
-pub(super) fn mask_state_proof(backend: &Backend, response: &mut Response<StateProofInfo>) -> RpcResult<()> {
+/// The siblings in a path would be other wallets' records, or hashes of guessable ones. So the proof is of a state whose
+/// tables hold only the records of `owner`, the wallet of the requested account, or none if the reader may not see it.
+pub(super) fn mask_state_proof(
+    backend: &Backend,
+    owner: Option<WalletId>,
+    response: &mut Response<StateProofInfo>,
+) -> RpcResult<()> {
+    let proof = &mut response.value;
+    if owner.is_none() {
+        (proof.owner, proof.policy, proof.trade_sequence) = (None, None, None);
+    }
     if !backend.state_mask.covers_height(response.context.height) {
         return Ok(());
     }
-    let proof = &mut response.value;
     let state_hash = Hash::digest(&[b"mesa-state", &proof.state.0]);
     let masked = backend.node.find_masked_state(&state_hash).ok_or_else(|| {
         RpcError::new(ErrorCode::Timeout, "the proven state is no longer among the recent ones; retry")
     })?;
-    proof.state = encode_state(&masked.commitment);
-    if let Some(policy) = &mut proof.policy {
-        policy.markets_root = masked.markets_root;
+    let (mut state, mut policies) = (masked.remove_wallets(), TableCommitment::default());
+    let empty_path = MerklePath::collect_siblings(0, |_, _| Hash::ZERO);
+    if let Some((wallet, owner)) = owner.zip(proof.owner.as_mut()) {
+        let leaf = Hash::digest(&[&owner.record.0, &[0; 128 - size_of::<Wallet>()]]);
+        (owner.path, state.wallets.root) = (empty_path.clone(), empty_path.compute_root(wallet.0, leaf));
+        let policy_index = bytemuck::pod_read_unaligned::<Wallet>(&owner.record.0).get_policy_index();
+        if let Some((index, policy)) = policy_index.zip(proof.policy.as_mut()) {
+            let root = empty_path.compute_root(index, bytemuck::pod_read_unaligned(&policy.record.0));
+            policies = TableCommitment { length: index + 1, root };
+            (policy.path, policy.policy_count) = (empty_path.clone(), policies.length);
+            policy.markets_root = masked.markets_root;
+            state.markets.root = wrap_markets_root(masked.markets_root, policies);
+        }
     }
-    if let Some(catalog) = &mut proof.catalog {
-        catalog.0.markets.iter_mut().for_each(|market| *market = market.to_masked());
+    if let Some(EncodedTradeSequence(sequence)) = &mut proof.trade_sequence {
+        let (record, root) = (sequence.record, empty_path.compute_root(0, bytemuck::cast(sequence.record)));
+        *sequence = TradeSequenceProof {
+            record,
+            index: 0,
+            path: empty_path,
+            table_length: 1,
+            holds_root: Hash::ZERO,
+        };
+        state.holds.root = wrap_holds_root(Hash::ZERO, TableCommitment { length: 1, root });
     }
-    if let Some(sequence) = &mut proof.trade_sequence {
-        sequence.0.holds_root = Hash::ZERO;
+    if let Some(EncodedCatalog(catalog)) = &mut proof.catalog {
+        catalog.markets.iter_mut().for_each(|market| *market = market.to_masked());
+        catalog.policies = policies;
     }
+    proof.state = encode_state(&state);
     Ok(())
 }
 
@@ -60,7 +95,7 @@ pub(super) fn mask_state_proof(backend: &Backend, response: &mut Response<StateP
 pub(super) fn mask_block_hashes(backend: &Backend, block: &mut BlockSummary) {
     if backend.state_mask.covers_height(block.height) {
         let masked = backend.node.find_masked_state(&block.state_hash);
-        block.state_hash = masked.map_or(Hash::ZERO, |masked| masked.commitment.compute_hash());
+        block.state_hash = masked.map_or(Hash::ZERO, |masked| masked.remove_wallets().compute_hash());
     }
     (block.receipts_hash, block.result_hash) = (Hash::ZERO, Hash::ZERO);
 }

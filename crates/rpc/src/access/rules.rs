@@ -3,10 +3,10 @@
 //! A method without a rule is not served, and a read or a topic without one does not compile.
 
 use mesa_api::methods::*;
-use mesa_api::{Response, Topic, TransactionStatus, Update};
+use mesa_api::{Topic, TransactionStatus, Update};
 use mesa_types::WalletId;
 
-use super::masked_proof::{mask_block_hashes, mask_state_proof};
+use super::masked_proof::mask_block_hashes;
 use super::viewer::{Viewer, require_access};
 use super::{Audience, build_forbidden_error};
 use crate::backend::{Backend, RpcResult};
@@ -29,16 +29,11 @@ pub(crate) trait AccessRule: Method {
             Audience::Anyone | Audience::TokenHolders => Ok(()),
         }
     }
-
-    /// A rule replaces this if it depends on the context of `response`.
-    fn restrict_response(response: &mut Response<Self::Output>, viewer: &Viewer<'_>) -> RpcResult<()> {
-        Self::restrict_output(&mut response.value, viewer)
-    }
 }
 
 macro_rules! define_rules {
     ($($audience:ident: $($method:ident $({
-        $(request: $check:expr;)? $(output: $restrict:expr;)? $(response: $mask:expr;)?
+        $(request: $check:expr;)? $(output: $restrict:expr;)?
     })?),+;)*) => {
         $($(impl AccessRule for $method {const AUDIENCE: Audience = Audience::$audience; $(
             $(fn check_request(&self, viewer: &Viewer<'_>) -> RpcResult<()> {
@@ -48,10 +43,6 @@ macro_rules! define_rules {
             $(fn restrict_output(output: &mut Self::Output, viewer: &Viewer<'_>) -> RpcResult<()> {
                 let restrict: fn(&Viewer<'_>, &mut Self::Output) -> RpcResult<()> = $restrict;
                 restrict(viewer, output)
-            })?
-            $(fn restrict_response(response: &mut Response<Self::Output>, viewer: &Viewer<'_>) -> RpcResult<()> {
-                let mask: fn(&Viewer<'_>, &mut Response<Self::Output>) -> RpcResult<()> = $mask;
-                mask(viewer, response)
             })?
         )?})+)*
 
@@ -78,9 +69,8 @@ define_rules! {
         FindWallets,
         GetNonces { request: |viewer, request| request.wallets.iter().try_for_each(|wallet| viewer.check_wallet(*wallet)); },
         GetStateProof {
-            // Everyone needs the proof of account 0, which has the catalog.
+            // Everyone needs the proof of account 0, which has the catalog. `restrict_state_proof` masks each.
             request: |viewer, request| if request.account.0 == 0 { Ok(()) } else { viewer.check_account(request.account) };
-            response: |viewer, response| mask_state_proof(viewer.backend, response);
         },
         GetBalance { request: |viewer, request| viewer.check_account(request.account); },
         GetGenesisBalance { request: |viewer, request| viewer.check_account(request.account); },

@@ -2,11 +2,13 @@
 
 use mesa_api::methods::GetHold;
 use mesa_api::{
-    AccountInfo, BalanceEvent, EventInfo, Trade, TransactionRecord, WalletInfo, list_event_accounts,
+    AccountInfo, BalanceEvent, EventInfo, Response, StateProofInfo, Trade, TransactionRecord, WalletInfo,
+    list_event_accounts,
 };
 use mesa_storage::StateView;
 use mesa_types::{AccountId, FIRST_TRADE_NONCE, Instruction, Transaction, TransactionId, WalletId};
 
+use super::masked_proof::mask_state_proof;
 use super::{Credentials, build_forbidden_error};
 use crate::backend::{Backend, RpcResult};
 use crate::state::StateRead;
@@ -48,7 +50,7 @@ impl<'a> Viewer<'a> {
     }
 
     /// It is false for an account that does not exist, which anyone may open later.
-    pub(crate) fn can_see_account(&self, id: AccountId) -> bool {
+    pub(super) fn can_see_account(&self, id: AccountId) -> bool {
         self.state.get_account(id).is_some_and(|account| self.can_see_wallet(account.wallet))
     }
 
@@ -80,6 +82,15 @@ impl<'a> Viewer<'a> {
             let state = GetHold { from, hold_id: nonce }.read_view(self.backend, &self.state);
             state.is_ok_and(|state| state.hold.is_some_and(|hold| self.can_see_account(hold.to)))
         })
+    }
+
+    pub(crate) fn restrict_state_proof(
+        &self,
+        account: AccountId,
+        response: &mut Response<StateProofInfo>,
+    ) -> RpcResult<()> {
+        let owner = self.state.get_account(account).map(|account| account.wallet);
+        mask_state_proof(self.backend, owner.filter(|wallet| self.can_see_wallet(*wallet)), response)
     }
 
     /// Leaves of another wallet what a payer or a sponsor needs: its keys and its account ids.

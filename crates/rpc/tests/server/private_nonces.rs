@@ -35,7 +35,7 @@ async fn list_answers(reader: u32, is_active: bool, unavailable: Option<Unavaila
     let mut requests = vec![
         ("getWallet", json!({"wallet": OWNER})),
         ("getNonces", json!({"wallets": [OWNER]})),
-        ("getStateProof", json!({"account": leg.from})),
+        ("getStateProof", json!({"account": leg.from, "commitment": "confirmed"})),
         ("getTransactionByNonce", json!({"wallet": OWNER, "nonce": 1})),
         ("getHold", json!({"from": leg.from, "holdId": 1})),
     ];
@@ -78,6 +78,41 @@ async fn no_answer_to_another_key_depends_on_a_nonce_or_a_guardian() {
     // The same requests do tell the owner, except those with an invalid signature, which admission refuses first.
     let (idle, active) = (list_answers(OWNER, false, None).await, list_answers(OWNER, true, None).await);
     assert_eq!(idle.iter().zip(&active).filter(|(idle, active)| idle == active).count(), 3);
+}
+
+/// Returns the proofs and the block hashes that a wallet with its own guardian and trade key gets after its neighbor in
+/// each table has sent `transfer_count` transfers and named `guardian`.
+async fn list_neighbor_answers(transfer_count: usize, guardian: u32) -> Vec<Value> {
+    let fixture = start_fixture(build_private_config()).await;
+    fixture.chain.controls.lock().rules_version = Some(6);
+    let mut entries = Vec::new();
+    for (wallet, guardian, transfer_count) in
+        [(OWNER, guardian, transfer_count), (UNRELATED_WALLET, GUARDIAN, 0)]
+    {
+        let grant = Instruction::GrantTradeKey { key: derive_key(70 + wallet).get_public_key() };
+        let instructions =
+            [vec![build_guardians(&[guardian]), grant], vec![build_transfer(wallet, 5); transfer_count]];
+        entries.extend(
+            (0..)
+                .zip(instructions.concat())
+                .map(|(nonce, item)| fixture.sign_instruction(wallet, nonce, item)),
+        );
+    }
+    fixture.chain.confirm_block(&entries);
+    let (mut socket, mut answers) = (open_socket_as(&fixture, Some(UNRELATED_WALLET)).await, Vec::new());
+    for account in [2 * UNRELATED_WALLET, 0] {
+        let params = json!({"account": account, "commitment": "confirmed"});
+        answers.push(call_method(&mut socket, "getStateProof", params).await["result"]["value"].take());
+    }
+    assert!(answers[0]["policy"].is_object() && answers[0]["tradeSequence"].is_string(), "{answers:?}");
+    let mut block = call_method(&mut socket, "getBlock", json!({"commitment": "confirmed"})).await;
+    answers.push(block["result"]["value"]["stateHash"].take());
+    answers
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn own_proof_and_state_hash_depend_on_no_other_wallet() {
+    assert_eq!(list_neighbor_answers(0, GUARDIAN).await, list_neighbor_answers(3, PAYEE).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]
