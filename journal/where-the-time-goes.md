@@ -4,7 +4,7 @@
 
 ## Method
 
-A build with [`block-times.patch`](../experiments/block-times.patch) logs when each validator finishes each stage of each block. [`time_table.py`](../experiments/time_table.py) merges those logs with the benchmark's traces and the kernel's counters:
+[`deploy/benchmark`](../deploy/benchmark) has since replaced the two tools of this entry, which commit d772463a has. A build with `block-times.patch` logs when each validator finishes each stage of each block. `time_table.py` merges those logs with the benchmark's traces and the kernel's counters:
 
 ```sh
 git apply experiments/block-times.patch && cargo build --release

@@ -38,6 +38,8 @@ enum FaultKind {
     SiteLoss(usize),
     /// The probability of a loss.
     PacketLoss(f64),
+    /// Two sites, and the bits per second between them, which are 0 for a cut.
+    LinkLimit([usize; 2], u64),
     Starve,
     /// The added milliseconds.
     SlowFsync(usize),
@@ -48,7 +50,10 @@ enum FaultKind {
 impl FaultKind {
     /// Whether [`FaultPlan::duration`] applies.
     fn has_duration(&self) -> bool {
-        matches!(self, Self::SiteLoss(_) | Self::PacketLoss(_) | Self::Starve | Self::SlowFsync(_))
+        matches!(
+            self,
+            Self::SiteLoss(_) | Self::PacketLoss(_) | Self::LinkLimit(..) | Self::Starve | Self::SlowFsync(_)
+        )
     }
 }
 
@@ -68,6 +73,13 @@ impl FromStr for Fault {
         let parse_number = |text: &str| {
             (text.parse::<usize>().ok().filter(|number| *number > 0)).ok_or_else(|| {
                 format!("fault {specification:?} has the value {text:?}, expected a positive integer")
+            })
+        };
+        let parse_sites = |text: &str| {
+            let parse_pair =
+                |(first, second): (&str, &str)| Some([first.parse::<usize>().ok()?, second.parse().ok()?]);
+            (text.split_once('-').and_then(parse_pair).filter(|[first, second]| first != second)).ok_or_else(|| {
+                format!("fault {specification:?} has the sites {text:?}, expected A-B with two different indexes, counted from 0")
             })
         };
         let (text, validator_count) = match specification.split_once('@') {
@@ -91,7 +103,7 @@ impl FromStr for Fault {
                 parse_number(value)?;
                 (FaultKind::InProcess(text.to_owned()), validator_count.or(Some(1)))
             }
-            "site-loss" | "packet-loss" if validator_count.is_some() => {
+            "site-loss" | "packet-loss" | "site-cut" | "slow-link" if validator_count.is_some() => {
                 return Err(format!(
                     "fault {specification:?} has a validator count, expected none for {name}"
                 ));
@@ -103,6 +115,17 @@ impl FromStr for Fault {
                 (FaultKind::SiteLoss(site), None)
             }
             "packet-loss" => (FaultKind::PacketLoss(parse_loss_percent(value)?), None),
+            "site-cut" => (FaultKind::LinkLimit(parse_sites(value)?, 0), None),
+            "slow-link" => {
+                let (sites, rate) = value.split_once(':').unwrap_or((value, ""));
+                let (sites, bits_per_second) = (parse_sites(sites)?, rate.parse().unwrap_or(0.0) * 1e6);
+                if !(1e3..=1e12).contains(&bits_per_second) {
+                    return Err(format!(
+                        "fault {specification:?} has the rate {rate:?}, expected 0.001 to 1000000 Mbit/s"
+                    ));
+                }
+                (FaultKind::LinkLimit(sites, bits_per_second as u64), None)
+            }
             "starve" => (FaultKind::Starve, Some(parse_number(value)?)),
             "slow-fsync" => (FaultKind::SlowFsync(parse_number(value)?), validator_count),
             "power-loss" => (FaultKind::Restart, validator_count),
@@ -122,7 +145,7 @@ pub struct FaultPlan {
     pub faults: Vec<Fault>,
     /// When they start. The default is the middle of the schedule.
     pub start_offset: Option<Duration>,
-    /// How long `site-loss`, `packet-loss`, `starve` and `slow-fsync` last. The default is the rest of the load.
+    /// How long `site-loss`, `site-cut`, `slow-link`, `packet-loss`, `starve` and `slow-fsync` last. The default is the rest of the load.
     pub duration: Option<Duration>,
     /// In-process faults repeat after this many transactions.
     pub repeat_interval_transactions: Option<u64>,
@@ -133,19 +156,20 @@ impl FaultPlan {
     pub fn validate_faults(&self, cluster_size: usize, sites: Option<&SiteMap>) -> anyhow::Result<()> {
         ensure!(
             self.duration.is_none() || self.faults.iter().any(|fault| fault.kind.has_duration()),
-            "--fault-duration-ms requires one of the faults site-loss, packet-loss, starve and slow-fsync"
+            "--fault-duration-ms requires one of the faults site-loss, site-cut, slow-link, packet-loss, starve and slow-fsync"
         );
         for Fault { specification, kind, validator_count } in &self.faults {
             match (kind, sites.map(|sites| sites.list_names().len())) {
-                (FaultKind::SiteLoss(_) | FaultKind::PacketLoss(_), None) => {
+                (FaultKind::SiteLoss(_) | FaultKind::PacketLoss(_) | FaultKind::LinkLimit(..), None) => {
                     bail!("fault {specification} requires --sites")
                 }
-                (FaultKind::SiteLoss(site), Some(count)) => {
-                    ensure!(
-                        *site < count,
-                        "fault {specification} names site {site}, expected 0 to {}",
-                        count - 1
-                    )
+                (
+                    FaultKind::SiteLoss(site)
+                    | FaultKind::LinkLimit([site, _], _)
+                    | FaultKind::LinkLimit([_, site], _),
+                    Some(count),
+                ) if *site >= count => {
+                    bail!("fault {specification} names site {site}, expected 0 to {}", count - 1)
                 }
                 (FaultKind::Replace, Some(_)) => {
                     bail!(
@@ -347,6 +371,13 @@ impl Injector<'_> {
                 "every connection of the validators and the clients loses packets in both directions"
                     .to_owned()
             }
+            FaultKind::LinkLimit(sites, bits_per_second) => {
+                let network = self.get_site_network()?;
+                network.set_link_rate(*sites, Some(*bits_per_second));
+                let [first, second] = sites.map(|site| &network.sites.list_names()[site]);
+                let rate_mbit = *bits_per_second as f64 / 1e6;
+                format!("the link between {first} and {second} carries {rate_mbit} Mbit/s in each direction")
+            }
             FaultKind::Starve => {
                 for index in running_indexes.iter().copied() {
                     let process_id = cluster.get_process_id(index).context("the validator is not running")?;
@@ -412,6 +443,7 @@ impl Injector<'_> {
                 indexes.iter().try_for_each(|index| cluster.restart_validator(*index))?;
             }
             FaultKind::PacketLoss(_) => self.get_site_network()?.set_packet_loss(0.0),
+            FaultKind::LinkLimit(sites, _) => self.get_site_network()?.set_link_rate(*sites, None),
             FaultKind::Starve => self.starvations.clear(),
             // A validator that another fault has restarted has no delay, and may not serve its admin socket yet.
             FaultKind::SlowFsync(_) => {
@@ -495,6 +527,8 @@ mod tests {
             ("slow-fsync:20@2", FaultKind::SlowFsync(20), 5..7),
             ("site-loss:0", FaultKind::SiteLoss(0), 0..4),
             ("packet-loss:0.5", FaultKind::PacketLoss(0.005), 0..7),
+            ("site-cut:1-0", FaultKind::LinkLimit([1, 0], 0), 0..7),
+            ("slow-link:0-1:2.5", FaultKind::LinkLimit([0, 1], 2_500_000), 0..7),
             ("starve:1", FaultKind::Starve, 3..4),
             ("stall:100", in_process("stall:100"), 0..7),
             ("stale-read@1", in_process("stale-read"), 6..7),
@@ -517,6 +551,11 @@ mod tests {
             ("site-loss:0", None, "requires --sites"),
             ("packet-loss:1", None, "requires --sites"),
             ("site-loss:2", Some(&sites), "names site 2, expected 0 to 1"),
+            ("site-cut:0-1", None, "requires --sites"),
+            ("site-cut:0-2", Some(&sites), "names site 2, expected 0 to 1"),
+            ("site-cut:1-1", Some(&sites), "two different indexes"),
+            ("slow-link:2-0:10", Some(&sites), "names site 2, expected 0 to 1"),
+            ("slow-link:0-1", Some(&sites), "expected 0.001 to 1000000 Mbit/s"),
             ("site-loss:paris", Some(&sites), "expected a site index"),
             ("site-loss:1@2", Some(&sites), "has a validator count"),
             ("packet-loss:NaN", Some(&sites), "expected a percentage from 0 to 50"),

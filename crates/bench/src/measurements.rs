@@ -153,7 +153,9 @@ pub(crate) struct Measurements {
     /// The errors of the emulated delays.
     #[serde(default)]
     pub emulation_lag: LatencyHistogram,
-    /// By the validator's RPC address.
+    /// With emulated sites, the bytes between them after the warm-up.
+    pub inter_site_bytes: Option<u64>,
+    /// By a local validator's RPC address, or a remote one's monitoring address.
     #[serde(default)]
     pub counters: BTreeMap<String, CounterIncreases>,
     pub busiest_wallet: Option<BusiestWallet>,
@@ -211,6 +213,7 @@ impl Measurements {
             self.confirm_by_site.entry(name.clone()).or_default().merge_histogram(histogram);
         }
         self.emulation_lag.merge_histogram(&other.emulation_lag);
+        self.inter_site_bytes = self.inter_site_bytes.or(other.inter_site_bytes);
         self.counters.extend(other.counters.clone());
         let candidates = [&self.busiest_wallet, &other.busiest_wallet].into_iter().flatten();
         self.busiest_wallet = candidates.max_by_key(|busiest| busiest.submitted).cloned();

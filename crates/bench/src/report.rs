@@ -48,6 +48,9 @@ pub struct Report {
     pub confirm_ms_by_site: BTreeMap<String, Percentiles>,
     /// The errors of the delays that `--sites` emulates.
     pub emulation_lag_ms: Option<Percentiles>,
+    /// With `--sites`, the bytes that all nodes and clients sent to other sites, without TCP and IP headers.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub inter_site_bytes_per_transaction: Option<f64>,
     /// The latency by stage, or `None` without the validators' metrics.
     pub breakdown: Option<Breakdown>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -244,6 +247,10 @@ impl Report {
             confirm_ms_by_site: summarize_groups(&measurements.confirm_by_site),
             emulation_lag_ms: (measurements.emulation_lag.count_samples() > 0)
                 .then(|| measurements.emulation_lag.compute_percentiles()),
+            inter_site_bytes_per_transaction: measurements.inter_site_bytes.map(|byte_count| {
+                let seconds = timeline.iter().skip(measurements.warmup_seconds as usize);
+                (byte_count as f64 / seconds.map(|second| second.arrived).sum::<u64>().max(1) as f64).round()
+            }),
             breakdown: Breakdown::from_counters(&measurements.counters),
             heavy_client: None,
             notifications: None,
@@ -416,6 +423,9 @@ impl fmt::Display for Report {
         }
         if let Some(lag_ms) = self.emulation_lag_ms {
             write_row("emulation lag, ms", &lag_ms)?;
+        }
+        if let Some(byte_count) = self.inter_site_bytes_per_transaction {
+            write_row("between sites", &format!("{byte_count} bytes per transaction"))?;
         }
         write_row("worst second p99, ms", &format!("{:.1}", self.worst_second_p99_ms))?;
         if self.seconds > 60.0 {

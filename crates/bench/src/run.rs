@@ -9,8 +9,9 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, ensure};
 use mesa_client::api::methods::{GetGenesis, GetWallet};
 use mesa_client::api::{GenesisInfo, ReadOptions};
+use mesa_crypto::KeyFile;
 use mesa_emulation::SiteMap;
-use mesa_testnet::{InitialState, LocalCluster, StateLayout, TestNetwork, derive_wallet_key};
+use mesa_testnet::{InitialState, LocalCluster, StateLayout, TestNetwork, TlsMode, derive_wallet_key};
 use mesa_types::{AssetId, Slot, WalletId};
 use tokio::runtime::Runtime;
 
@@ -60,7 +61,7 @@ pub enum Target {
         addresses: Vec<String>,
         /// The RPC addresses of validators that may take over from the last of `addresses`, in the same order.
         replacement_addresses: Vec<String>,
-        /// The monitoring addresses of `addresses`, in the same order, or none.
+        /// The monitoring addresses of the validators whose metrics the report breaks down.
         monitoring_addresses: Vec<String>,
         /// The chain's `genesis.snapshot`. Without it, the checker rebuilds the state.
         snapshot_path: Option<PathBuf>,
@@ -281,6 +282,11 @@ fn open_target(
                     }
                     None => LocalCluster::create(program, TestNetwork { state, ..*network.clone() })?,
                 };
+                // Private nodes show the nonces and the blocks to a participant, such as a validator.
+                mesa_client::add_process_key(&KeyFile::read(&cluster.get_config(0).key_file)?.key, None);
+                if network.tls != TlsMode::Off {
+                    mesa_client::set_process_tls(&cluster.get_directory().get_tls_options())?;
+                }
                 (0..*gateway_count).try_for_each(|_| cluster.add_gateway(None).map(drop))?;
                 let connect_sites = |sites| SiteNetwork::connect_cluster(sites, &mut cluster);
                 let site_network = sites.clone().map(connect_sites).transpose()?;
@@ -401,6 +407,7 @@ fn get_timing(context: &LoadContext) -> Timing {
 fn measure_environment(
     context: &LoadContext,
     monitoring_addresses: &[String],
+    is_local: bool,
     site_network: Option<&SiteNetwork>,
     stop_signal: std::sync::mpsc::Receiver<()>,
 ) -> Measurements {
@@ -409,21 +416,19 @@ fn measure_environment(
     std::thread::sleep(start_time.saturating_duration_since(Instant::now() + CONNECT_LEAD_TIME / 2));
     let first_scrapes = scrape_validators(monitoring_addresses);
     site_network.map(SiteNetwork::take_lag);
+    site_network.map(SiteNetwork::take_inter_site_bytes);
     let _ = stop_signal.recv();
+    let inter_site_bytes = site_network.map(SiteNetwork::take_inter_site_bytes);
     let (emulation_lag, mut counters) =
         (site_network.map(SiteNetwork::take_lag).unwrap_or_default(), BTreeMap::new());
+    let rpc_addresses =
+        if context.upstream_addresses.is_empty() { &context.addresses } else { &context.upstream_addresses };
+    let names = if is_local { rpc_addresses } else { monitoring_addresses };
     for (index, scrapes) in first_scrapes.into_iter().zip(scrape_validators(monitoring_addresses)).enumerate()
     {
         match scrapes {
             (Ok(before), Ok(after)) => {
-                counters.insert(
-                    context
-                        .upstream_addresses
-                        .get(index)
-                        .unwrap_or_else(|| &context.addresses[index])
-                        .clone(),
-                    CounterIncreases::from_scrapes(&before, &after),
-                );
+                counters.insert(names[index].clone(), CounterIncreases::from_scrapes(&before, &after));
             }
             (Err(error), _) | (_, Err(error)) => {
                 eprintln!(
@@ -433,7 +438,7 @@ fn measure_environment(
             }
         }
     }
-    Measurements { emulation_lag, counters, ..Measurements::default() }
+    Measurements { emulation_lag, inter_site_bytes, counters, ..Measurements::default() }
 }
 
 #[cfg_attr(not(feature = "fault-injection"), allow(unused_variables, reason = "only faults use the cluster"))]
@@ -472,8 +477,15 @@ fn run_timed_phase(
                     .inspect_err(|error| eprintln!("the run will fail: {error:#}"))
             })
         });
-        let observer =
-            scope.spawn(|| measure_environment(&context, monitoring_addresses, site_network, stop_signal));
+        let observer = scope.spawn(|| {
+            measure_environment(
+                &context,
+                monitoring_addresses,
+                matches!(target, Target::Local { .. }),
+                site_network,
+                stop_signal,
+            )
+        });
         let (history_sender, batches) = open_history_channel();
         let header = HistoryHeader {
             history_version: HISTORY_VERSION,

@@ -12,7 +12,7 @@ use serde_json::Value;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_mesa");
 /// Long enough that a busy machine causes no miss.
-const SMALL_LOAD: &str = "--wallets 300 --rate 500 --seconds 1 --timeout-ms 120000";
+const SMALL_LOAD: &str = "--wallets 300 --rate 500 --seconds 1 --timeout-ms 120000 --retry-refused";
 
 fn build_command(directory: &Path, arguments: &str) -> Command {
     let mut command = Command::new(PROGRAM);
@@ -94,6 +94,8 @@ fn sites_delay_the_validators_and_the_report_shows_where_the_time_went() {
     for site in ["a", "b", "c", "d"] {
         assert!(report["confirm_ms_by_site"][site]["p50"].as_f64().unwrap() > 60.0, "{report}");
     }
+    // Each of the other three sites receives every transaction.
+    assert!(report["inter_site_bytes_per_transaction"].as_f64().unwrap() > 3.0 * 128.0, "{report}");
     let breakdown = &report["breakdown"];
     let [mean_ms, slowest_ms] = ["all", "slowest"].map(|group| breakdown[group]["mean_ms"].as_f64().unwrap());
     assert!(60.0 < mean_ms && mean_ms <= slowest_ms, "{breakdown}");
@@ -108,12 +110,25 @@ fn sites_delay_the_validators_and_the_report_shows_where_the_time_went() {
 }
 
 #[test]
+fn national_load_reaches_private_gateways_over_tls_with_reads_and_notifications() {
+    let options = "--tls --gateways 4 --sites sites.json --clients 8 --reads-per-write 1 --subscriptions 100";
+    let arguments = format!("bench --local 4 {SMALL_LOAD} --workload national --light-rate 50 {options}");
+    let report = run_successfully(create_sites_directory().path(), &arguments);
+    assert_complete_and_checked(&report);
+    assert!(report["gateways"][0]["address"].as_str().unwrap().starts_with("https://"), "{report}");
+    assert_eq!([&report["reads"]["submitted"], &report["reads"]["missed"]], [500, 0], "{report}");
+    assert!(report["notified"].as_u64() > Some(0) && report["light_clients"].is_object(), "{report}");
+}
+
+#[test]
 fn trace_runs_and_a_malformed_line_stops_the_command() {
     let directory = tempfile::tempdir().unwrap();
     let written =
         run_successfully(directory.path(), &format!("bench {SMALL_LOAD} --write-trace trace.jsonl"));
-    let report =
-        run_successfully(directory.path(), "bench --local 1 --trace trace.jsonl --timeout-ms 120000");
+    let report = run_successfully(
+        directory.path(),
+        "bench --local 1 --trace trace.jsonl --timeout-ms 120000 --retry-refused",
+    );
     assert_complete_and_checked(&report);
     assert_eq!(report["submitted"], written["operation_count"]);
     let path = directory.path().join("trace.jsonl");
@@ -298,6 +313,18 @@ mod faults {
         let hosts = report["breakdown"]["by_validator"].as_object().unwrap().values();
         let has_slow_fsync = |host: &&Value| host["block_stage_ms"]["log_write"].as_f64().unwrap() > 5.0;
         assert_eq!(hosts.filter(has_slow_fsync).count(), 3, "{report}");
+    }
+
+    #[test]
+    fn cut_and_slow_links_lose_no_transaction() {
+        let faults = "--fault site-cut:0-1 --fault slow-link:2-3:5 --fault-at-ms 0 --fault-duration-ms 1500";
+        let arguments = format!("bench --local 4 {SMALL_LOAD} --sites sites.json {faults}");
+        let report = run_successfully(create_sites_directory().path(), &arguments);
+        assert_complete_and_checked(&report);
+        assert_eq!(
+            report["faults"][0]["effect"],
+            "the link between a and b carries 0 Mbit/s in each direction"
+        );
     }
 
     #[test]

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use mesa_client::api::methods::GetRawBlocks;
 use mesa_client::api::{RawBlock, ReadOptions};
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::endpoints::{BULK_CALL_COUNT, Endpoints};
@@ -67,16 +68,17 @@ struct Download {
     sender: mpsc::Sender<QueuedBlocks>,
 }
 
-/// Queues the finalized blocks from `next_height` on. The queue closes once they have reached `end_time` and it is nearly empty.
+/// Queues the finalized blocks from the first on. The queue closes once they have reached `end_time` and it is nearly
+/// empty. SIGUSR1 makes the present the end time.
 pub(super) fn start_download(
     addresses: Vec<String>,
-    next_height: u64,
-    end_time: SystemTime,
-) -> mpsc::Receiver<QueuedBlocks> {
+    mut end_time: SystemTime,
+) -> std::io::Result<mpsc::Receiver<QueuedBlocks>> {
+    let mut end_signal = signal(SignalKind::user_defined1())?;
     let (sender, receiver) = mpsc::channel(QUEUE_CAPACITY_KIB);
     let free_kib = Arc::new(Semaphore::new(QUEUE_CAPACITY_KIB));
     let mut download =
-        Download { addresses, next_height, last_block_time: SystemTime::UNIX_EPOCH, free_kib, sender };
+        Download { addresses, next_height: 1, last_block_time: SystemTime::UNIX_EPOCH, free_kib, sender };
     tokio::spawn(async move {
         while download.last_block_time.max(SystemTime::now() - LAST_BLOCK_TIMEOUT) < end_time
             || QUEUE_CAPACITY_KIB - download.free_kib.available_permits() > MAX_FINAL_QUEUE_KIB
@@ -85,9 +87,12 @@ pub(super) fn start_download(
                 eprintln!("warning: the download will retry from height {}: {error:#}", download.next_height);
             }
             tokio::time::sleep(POLL_INTERVAL).await;
+            if end_signal.recv().now_or_never().is_some() {
+                end_time = end_time.min(SystemTime::now());
+            }
         }
     });
-    receiver
+    Ok(receiver)
 }
 
 impl Download {

@@ -21,8 +21,9 @@ use mesa_storage::{Snapshot, SnapshotHeader};
 use mesa_testnet::{ChainParameters, InitialState, JsonLinesReader, StateLayout};
 use mesa_types::{AccountId, ChainId, Slot, TransactionId};
 use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
 
-use self::download::{fetch_blocks, split_heights, start_download};
+use self::download::{QueuedBlocks, fetch_blocks, split_heights, start_download};
 use self::outcomes::Outcomes;
 use self::replay::{PreparedBlock, Replay};
 pub(crate) use self::violations::Violations;
@@ -123,9 +124,8 @@ impl Checker {
         Ok(endpoints)
     }
 
-    /// Replays blocks as they are finalized, until `end_time` has passed and the replay has caught up.
-    async fn follow_chain(&mut self, end_time: SystemTime) -> anyhow::Result<()> {
-        let mut queue = start_download(self.addresses.clone(), self.replay.get_height() + 1, end_time);
+    /// Replays the blocks of a download, until it ends.
+    async fn follow_chain(&mut self, mut queue: mpsc::Receiver<QueuedBlocks>) -> anyhow::Result<()> {
         let checker = self.replay.get_checker();
         let spawn_preparation = |(blocks, _permit)| tokio::spawn(prepare_blocks(checker, blocks));
         let queued_ranges = stream::poll_fn(|context| queue.poll_recv(context));
@@ -330,9 +330,12 @@ pub fn check_history_files(
     })?;
     histories.check_chain_ids(genesis.chain_id)?;
     let layout = histories.0.first().map(|(_, header, _)| header.layout);
+    // The validators may prune the first blocks while a large state is loaded.
+    let start_queue = |end_time| runtime.block_on(async { start_download(addresses.to_vec(), end_time) });
+    let queue = end_time.map(start_queue).transpose()?;
     let mut checker = Checker::new(addresses, &genesis, layout, snapshot_path, outcomes_path)?;
-    if let Some(end_time) = end_time {
-        runtime.block_on(checker.follow_chain(end_time))?;
+    if let Some(queue) = queue {
+        runtime.block_on(checker.follow_chain(queue))?;
     }
     match runtime.block_on(checker.check_chain()) {
         Ok(()) => histories.visit_outcomes(|id, outcome| checker.check_outcome(id, outcome))?,

@@ -71,8 +71,13 @@ pub(super) async fn prepare_proofs_and_history(session: Arc<Session>) -> anyhow:
     Ok(try_join_all(loads).map_ok(drop).boxed_local())
 }
 
-fn get_host(session: &Session) -> String {
-    session.address.rsplit("://").next().unwrap_or_default().to_owned()
+fn get_host(session: &Session) -> anyhow::Result<String> {
+    let has_tls = ["https://", "wss://"].iter().any(|scheme| session.address.starts_with(scheme));
+    ensure!(
+        !has_tls,
+        "this heavy client writes plain HTTP without a token, so it needs a public node without TLS"
+    );
+    Ok(session.address.rsplit("://").next().unwrap_or_default().to_owned())
 }
 
 /// Returns a full JSON-RPC batch of calls of `method`.
@@ -93,7 +98,7 @@ pub(super) fn prepare_large_batches(session: Arc<Session>) -> anyhow::Result<Loa
     let layout = session.context.layout;
     let wallets = (0..layout.wallet_count).cycle().take(MAX_PAGE_ITEMS);
     let accounts = wallets.map(|wallet| layout.get_fee_account(WalletId(wallet))).collect();
-    let (host, batch) = (get_host(&session), encode_batch(&GetBalances { accounts })?);
+    let (host, batch) = (get_host(&session)?, encode_batch(&GetBalances { accounts })?);
     let request = encode_post(&host, "close", &batch);
     // Responses are not parsed, which would cost this process more than it costs the validator.
     let check_response = |response: &[u8]| {
@@ -133,7 +138,7 @@ pub(super) async fn prepare_slow_reader(session: Arc<Session>) -> anyhow::Result
         session.read_value(&mesa_client::api::methods::GetBlock { height: None }).await?.height;
     write_history(&session).await?;
     let parameters = GetRawBlocks { first_height, limit: None, omit_receipts: false };
-    let host = get_host(&session);
+    let host = get_host(&session)?;
     let request = encode_post(&host, "keep-alive", &encode_batch(&parameters)?);
     Ok(Box::pin(async move {
         let read_slowly = async || -> std::io::Result<()> {

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use mesa_client::routing::hash_to_index;
-use mesa_client::{Forwarder, ForwarderEvent, ForwarderEvents, ForwarderOptions, start_forwarder};
+use mesa_client::{Forwarder, ForwarderEvent, ForwarderEvents, ForwarderOptions, start_forwarder_with_key};
+use mesa_testnet::derive_wallet_key;
 use mesa_types::WalletId;
 use tokio::sync::watch;
 
@@ -58,8 +59,15 @@ impl Sender {
             ..ForwarderOptions::default()
         };
         let client_count = self.count_clients() * if context.meter.light_wallets.is_empty() { 1 } else { 2 };
-        let start_client =
-            |_| Ok(start_forwarder(&context.plan.addresses[self.thread_index], context.chain_id, options)?);
+        let start_client = |index| {
+            // No two clients of a run have the same key, if there are enough wallets.
+            let number =
+                (self.thread_index * client_count + index) * context.shard.count + context.shard.index;
+            let wallet = WalletId((number % context.layout.wallet_count as usize) as u32);
+            let (addresses, access_key) =
+                (&context.plan.addresses[self.thread_index], (derive_wallet_key(wallet), wallet));
+            Ok(start_forwarder_with_key(addresses, context.chain_id, options, Some(access_key))?)
+        };
         (0..client_count).map(start_client).collect()
     }
 

@@ -3,6 +3,7 @@
 //! Each site reaches each target through a port of its own, behind which a relay thread delays the bytes. Validators and
 //! clients only get other addresses, so any build of the validator runs unchanged.
 
+mod link;
 mod relay;
 
 use std::io;
@@ -10,6 +11,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
+use std::time::Instant;
 
 use anyhow::Context;
 use mesa_emulation::SiteMap;
@@ -17,6 +19,7 @@ use mesa_testnet::LocalCluster;
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+use self::link::Link;
 use self::relay::{Relay, RelayControl, Route};
 use crate::histogram::LatencyHistogram;
 
@@ -33,6 +36,8 @@ pub(crate) struct SiteNetwork {
     /// Per site, the address of each target. The first `client_target_count` are the RPC ports that clients use.
     addresses: Vec<Vec<String>>,
     client_target_count: usize,
+    /// By the sending site and the receiving one.
+    links: Vec<Vec<Arc<Link>>>,
     control: Arc<RelayControl>,
     threads: Vec<RelayThread>,
 }
@@ -54,7 +59,12 @@ impl SiteNetwork {
             configs.clone().map(|config| config.rpc_listen).collect(),
             configs.map(|config| config.peer_listen).collect(),
         ];
-        let network = Self::start_relays(sites, &groups).context("cannot start the emulated network")?;
+        let mut network = Self::start_relays(sites, &groups).context("cannot start the emulated network")?;
+        if cluster.get_config(0).tls.certificate_file.is_some() {
+            let rpc_addresses =
+                network.addresses.iter_mut().flat_map(|addresses| &mut addresses[..gateway_count + count]);
+            rpc_addresses.for_each(|address| address.insert_str(0, "https://"));
+        }
         let list_addresses = |index, group_size| {
             network.addresses[network.sites.get_site(index, group_size)][gateway_count..].split_at(count)
         };
@@ -81,17 +91,27 @@ impl SiteNetwork {
         let thread_count = std::thread::available_parallelism()?.get().div_ceil(CORES_PER_RELAY_THREAD);
         let mut routes = Vec::from_iter((0..thread_count.min(targets.len())).map(|_| Vec::new()));
         let mut addresses = vec![Vec::new(); sites.list_names().len()];
+        let build_links = |_| Vec::from_iter(sites.list_names().iter().map(|_| Arc::<Link>::default()));
+        let links = Vec::from_iter(sites.list_names().iter().map(build_links));
         for (site, addresses) in addresses.iter_mut().enumerate() {
             for (index, (target, target_site)) in targets.iter().enumerate() {
                 let listener = mio::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0).into())?;
                 addresses.push(listener.local_addr()?.to_string());
                 let (thread_index, round_trip) =
                     ((site + index) % routes.len(), sites.get_round_trip(site, *target_site));
-                routes[thread_index].push(Route { listener, target: *target, round_trip });
+                let links = [links[site][*target_site].clone(), links[*target_site][site].clone()];
+                routes[thread_index].push(Route { listener, target: *target, round_trip, links });
             }
         }
-        let mut network =
-            Self { sites, addresses, client_target_count, control: Arc::default(), threads: Vec::new() };
+        let mut network = Self {
+            sites,
+            addresses,
+            client_target_count,
+            links,
+            control: Arc::default(),
+            threads: Vec::new(),
+        };
+        let clock = Instant::now();
         for (index, routes) in routes.into_iter().enumerate() {
             let (relay, control, lag) = (
                 Relay::new(routes, network.sites.build_packet_loss(0.0))?,
@@ -99,8 +119,8 @@ impl SiteNetwork {
                 Arc::default(),
             );
             let thread_lag = Arc::clone(&lag);
-            let handle = std::thread::Builder::new().name(format!("relay-{index}")).spawn(|| {
-                relay.run_event_loop(control, thread_lag).inspect_err(|error| {
+            let handle = std::thread::Builder::new().name(format!("relay-{index}")).spawn(move || {
+                relay.run_event_loop(control, thread_lag, clock).inspect_err(|error| {
                     eprintln!("the run will fail, because the emulated network has failed: {error}")
                 })
             })?;
@@ -118,6 +138,21 @@ impl SiteNetwork {
     #[cfg(any(test, feature = "fault-injection"))]
     pub fn set_packet_loss(&self, probability: f64) {
         self.control.loss_probability.store(probability.to_bits(), Ordering::Relaxed);
+    }
+
+    /// Limits each direction between two sites. 0 cuts the link, and `None` removes the limit.
+    #[cfg(any(test, feature = "fault-injection"))]
+    pub fn set_link_rate(&self, [first, second]: [usize; 2], bits_per_second: Option<u64>) {
+        self.links[first][second].set_rate(bits_per_second);
+        self.links[second][first].set_rate(bits_per_second);
+    }
+
+    /// Returns the bytes that have crossed between sites since the previous call.
+    pub fn take_inter_site_bytes(&self) -> u64 {
+        let links = self.links.iter().enumerate().flat_map(|(source, links)| {
+            links.iter().enumerate().filter(move |(target, _)| *target != source)
+        });
+        links.map(|(_, link)| link.take_byte_count()).sum()
     }
 
     /// Returns the largest possible error of each delay since the previous call.
@@ -175,6 +210,22 @@ mod tests {
         assert_eq!(lags.iter().map(|(_, count)| count).sum::<u64>(), 20);
         let total_lag = Duration::from_micros(lags.iter().map(|(lag_us, count)| lag_us * count).sum());
         assert!(elapsed + total_lag >= 10 * ROUND_TRIP, "{elapsed:?} with a lag of {total_lag:?}");
+    }
+
+    #[test]
+    fn a_cut_link_holds_its_bytes_and_a_slow_one_delays_them() {
+        let (network, mut client, mut server) = open_connection();
+        network.set_link_rate([1, 0], Some(0));
+        client.write_all(&[7; 20_000]).unwrap();
+        server.set_read_timeout(Some(10 * ROUND_TRIP)).unwrap();
+        assert_eq!(server.read(&mut [0]).unwrap_err().kind(), io::ErrorKind::WouldBlock);
+        let (start_time, mut bytes) = (Instant::now(), [0; 20_000]);
+        network.set_link_rate([0, 1], Some(800_000));
+        server.set_read_timeout(None).and_then(|()| server.read_exact(&mut bytes)).unwrap();
+        let min_time = Duration::from_millis(200)
+            .saturating_sub(Duration::from_secs_f64(network.take_lag().compute_percentiles().max / 1e3));
+        assert!(bytes == [7; 20_000] && start_time.elapsed() >= min_time);
+        assert_eq!([network.take_inter_site_bytes(), network.take_inter_site_bytes()], [20_000, 0]);
     }
 
     #[test]

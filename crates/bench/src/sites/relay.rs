@@ -17,6 +17,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use slab::Slab;
 
+use super::link::Link;
 use crate::histogram::LatencyHistogram;
 
 /// The kernel's timer slack adds about 50 us.
@@ -42,6 +43,8 @@ pub(super) struct Route {
     pub listener: TcpListener,
     pub target: SocketAddr,
     pub round_trip: Duration,
+    /// Towards `target`, and back.
+    pub links: [Arc<Link>; 2],
 }
 
 /// The result of one read. It is empty at the end of the stream.
@@ -54,6 +57,9 @@ struct Chunk {
 /// The bytes from one socket to the other.
 struct Direction {
     link: TcpLink<Chunk>,
+    site_link: Arc<Link>,
+    /// When the last bytes that were read leave through `site_link`.
+    departure_time: Duration,
     /// Bytes that have arrived, and that the receiver's socket has not accepted.
     unwritten_bytes: Vec<u8>,
     queued_byte_count: usize,
@@ -88,9 +94,11 @@ struct Pass<'a> {
 }
 
 impl Direction {
-    fn new(round_trip: Duration) -> Self {
+    fn new(round_trip: Duration, site_link: Arc<Link>) -> Self {
         Self {
             link: TcpLink::new(round_trip),
+            site_link,
+            departure_time: Duration::ZERO,
             unwritten_bytes: Vec::new(),
             queued_byte_count: 0,
             is_readable: false,
@@ -102,17 +110,24 @@ impl Direction {
     }
 
     fn read_chunks(&mut self, mut socket: &TcpStream, pass: &mut Pass) {
-        while self.is_readable && !self.has_read_end && self.queued_byte_count < MAX_QUEUED_BYTES {
-            let length = match socket.read(pass.buffer) {
+        while self.is_readable
+            && !self.has_read_end
+            && self.queued_byte_count < MAX_QUEUED_BYTES
+            && let max_length @ 1.. =
+                self.site_link.get_allowance(pass.now, self.departure_time).min(pass.buffer.len())
+        {
+            let length = match socket.read(&mut pass.buffer[..max_length]) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return self.is_readable = false,
                 // The receiver sees a reset as the end of the stream.
                 result => result.unwrap_or(0),
             };
-            self.is_readable = length == pass.buffer.len() || self.is_read_closed;
+            self.is_readable = length == max_length || self.is_read_closed;
             self.has_read_end = length == 0;
             self.queued_byte_count += length;
             let chunk = Chunk { bytes: pass.buffer[..length].to_vec(), time_error: pass.half_interval };
-            self.link.push_write(pass.now - pass.half_interval, chunk, length, pass.loss, pass.random);
+            self.departure_time =
+                self.site_link.send_bytes(length, pass.now - pass.half_interval).max(self.departure_time);
+            self.link.push_write(self.departure_time, chunk, length, pass.loss, pass.random);
         }
     }
 
@@ -171,13 +186,15 @@ impl Relay {
         Ok(Self { poll, routes, connections: Slab::new(), loss })
     }
 
-    /// Forwards until `control` stops it, and records in `lag` the largest possible error of each delay.
+    /// Forwards until `control` stops it, and records in `lag` the largest possible error of each delay. All threads
+    /// have the same `clock`.
     pub fn run_event_loop(
         mut self,
         control: Arc<RelayControl>,
         lag: Arc<Mutex<LatencyHistogram>>,
+        clock: Instant,
     ) -> io::Result<()> {
-        let (clock, mut previous_time) = (Instant::now(), Duration::ZERO);
+        let mut previous_time = clock.elapsed();
         let (mut events, mut buffer) = (Events::with_capacity(4_096), vec![0; READ_BUFFER_BYTES]);
         let mut random = SmallRng::from_os_rng();
         while !control.is_stopped.load(Ordering::Relaxed) {
@@ -218,7 +235,7 @@ impl Relay {
     }
 
     fn accept_connections(&mut self, route_index: usize, now: Duration) -> io::Result<()> {
-        let Route { listener, target, round_trip } = &self.routes[route_index];
+        let Route { listener, target, round_trip, links } = &self.routes[route_index];
         loop {
             let accepted = match listener.accept() {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
@@ -234,7 +251,7 @@ impl Relay {
                 socket.set_nodelay(true)?;
                 self.poll.registry().register(socket, token, Interest::READABLE | Interest::WRITABLE)?;
             }
-            let directions = [*round_trip; 2].map(Direction::new);
+            let directions = links.clone().map(|link| Direction::new(*round_trip, link));
             entry.insert(Connection {
                 sockets,
                 directions,

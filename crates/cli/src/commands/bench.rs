@@ -11,7 +11,7 @@ use mesa_bench::{
     Workload, WorkloadName,
 };
 use mesa_client::routing::DEFAULT_HEDGE_DELAY;
-use mesa_testnet::{DEFAULT_MARKET_COUNT, InitialState, StateLayout};
+use mesa_testnet::{DEFAULT_MARKET_COUNT, InitialState, StateLayout, TlsMode};
 
 use crate::network_arguments::{OverrideArguments, StateArguments};
 use crate::output::OutputFormat;
@@ -34,9 +34,13 @@ pub struct Arguments {
     /// addresses, in the same order.
     #[arg(long, value_name = "URL", num_args = 1.., value_delimiter = ',', conflicts_with = "local")]
     replacement_rpc: Vec<String>,
-    /// The monitoring addresses of the --rpc validators, in the same order. The report then shows where the time went.
+    /// The monitoring addresses of some or all validators. The report then shows where the time went.
     #[arg(long, value_name = "HOST:PORT", num_args = 1.., value_delimiter = ',', conflicts_with_all = ["local", "write_trace"])]
     monitoring: Vec<String>,
+    /// Uses TLS. A --local cluster gets certificates and private nodes, and an --rpc address without a scheme gets
+    /// https://.
+    #[arg(long, conflicts_with = "write_trace")]
+    tls: bool,
     /// Writes the workload as a trace and sends nothing.
     #[arg(long, value_name = "FILE", conflicts_with = "trace")]
     write_trace: Option<PathBuf>,
@@ -97,7 +101,7 @@ pub struct Arguments {
     #[arg(long, help_heading = "Sending")]
     no_early_outcomes: bool,
     /// Divides the wallets among this many clients, rounded up to a multiple of the sender threads. Each has its own
-    /// connections.
+    /// connections, and presents the token of its own wallet.
     #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..), help_heading = "Sending")]
     clients: u16,
     /// Sends a refused transaction again until the timeout, instead of counting it as a miss at once. --fault implies it.
@@ -146,6 +150,8 @@ pub struct Arguments {
     ///   slow-fsync:MS               Adds this time to each fsync of every validator's block log
     ///   site-loss:INDEX             With --sites, stops a site's validators (from 0) without closing a connection,
     ///                               and kills and restarts them when the fault ends
+    ///   site-cut:A-B                With --sites, nothing passes between two sites (from 0), and no connection is reset
+    ///   slow-link:A-B:MBIT          With --sites, all connections between two sites share this rate in each direction
     ///   packet-loss:PERCENT         With --sites, delays every connection as if it lost this share of its packets
     ///   replace-validator:COUNT     Replaces validators from the start of the run, under a third at a time, and then
     ///                               verifies a balance from the genesis. A change takes 10 to 20 s, plus 4 s per
@@ -172,7 +178,7 @@ pub struct Arguments {
     #[cfg(feature = "fault-injection")]
     #[arg(long, value_name = "MS", requires = "fault")]
     fault_at_ms: Option<u64>,
-    /// How long site-loss, packet-loss, starve and slow-fsync last [default: the rest of the load].
+    /// How long site-loss, site-cut, slow-link, packet-loss, starve and slow-fsync last [default: the rest of the load].
     #[cfg(feature = "fault-injection")]
     #[arg(long, value_name = "MS", requires = "fault")]
     fault_duration_ms: Option<u64>,
@@ -312,6 +318,10 @@ fn list_genesis_arguments(arguments: &Arguments, state: InitialState) -> Vec<OsS
     let OverrideArguments { chain, tuning } = &arguments.overrides;
     let mut list = Vec::from_iter(chain.iter().map(|setting| format!("--chain={setting}")));
     list.extend(tuning.iter().map(|setting| format!("--tuning={setting}")));
+    if arguments.tls {
+        list.insert(0, "--tuning=rpc.access=private".into());
+        list.push("--tls".into());
+    }
     if let InitialState::Workload(layout) = state {
         list.extend([
             format!("--wallets={}", layout.wallet_count),
@@ -333,15 +343,14 @@ fn build_target(arguments: &Arguments, state: InitialState) -> anyhow::Result<Ta
             actual <= limit,
             "--replacement-rpc has {actual} addresses, expected at most the {limit} of --rpc"
         );
-        let actual = arguments.monitoring.len();
-        ensure!(
-            [0, limit].contains(&actual),
-            "--monitoring has {actual} addresses, expected the {limit} of --rpc"
-        );
+        let add_scheme = |address: &String| match arguments.tls && !address.contains("://") {
+            true => format!("https://{address}"),
+            false => address.clone(),
+        };
         return Ok(Target::Remote {
             monitoring_addresses: arguments.monitoring.clone(),
-            replacement_addresses: arguments.replacement_rpc.clone(),
-            addresses: arguments.rpc.clone(),
+            replacement_addresses: arguments.replacement_rpc.iter().map(add_scheme).collect(),
+            addresses: arguments.rpc.iter().map(add_scheme).collect(),
             snapshot_path: arguments.genesis_snapshot.clone(),
         });
     };
@@ -366,6 +375,11 @@ fn build_target(arguments: &Arguments, state: InitialState) -> anyhow::Result<Ta
         gateway_count == 0 || faults.count_replacements() == 0,
         "--fault replace-validator cannot be used with --gateways, because it does not update their validator_addresses"
     );
+    let mut network = arguments.overrides.build_network(validator_count)?;
+    if arguments.tls {
+        network.tls = TlsMode::Server;
+        network.tuning.rpc.access.get_or_insert(mesa_node::Access::Private);
+    }
     mesa_testnet::remove_clusters_on_interrupt()?;
     Ok(Target::Local {
         program: arguments
@@ -378,7 +392,7 @@ fn build_target(arguments: &Arguments, state: InitialState) -> anyhow::Result<Ta
             .then(|| list_genesis_arguments(arguments, state)),
         sites,
         gateway_count,
-        network: Box::new(arguments.overrides.build_network(validator_count)?),
+        network: Box::new(network),
         log_directory: arguments.log_directory.clone(),
         #[cfg(feature = "fault-injection")]
         faults,

@@ -19,7 +19,7 @@ pub struct Arguments {
     /// The chain's genesis.snapshot [default: rebuilt from the history's header].
     #[arg(long, value_name = "FILE", requires = "rpc")]
     genesis_snapshot: Option<PathBuf>,
-    /// Keeps replaying new blocks until this Unix time in seconds. Start it before the load if the validators prune.
+    /// Keeps replaying new blocks until this Unix time in seconds, or until SIGUSR1. Start it before the load if the validators prune.
     #[arg(long, value_name = "TIME", requires = "rpc")]
     follow_until: Option<u32>,
     /// With --rpc, writes the replayed outcomes to this new file. Without it, compares the histories with that file.
