@@ -8,7 +8,7 @@ use crate::{AccountId, Expiry};
 const FLAG_BIT: u32 = 1 << 31;
 
 /// A hold that has a payment id has this `hold_id`, plus the index of that id's record.
-pub const FIRST_PAYMENT_HOLD_ID: u64 = 1 << 63;
+pub const FIRST_PAYMENT_HOLD_ID: u64 = 1 << 51;
 
 /// A hold. It is vacant if `amount` is 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
