@@ -5,19 +5,23 @@ use std::sync::LazyLock;
 
 use mesa_crypto::SigningKey;
 use mesa_types::block::MAX_SUPPORTED_RULES_VERSION;
+use mesa_types::capacity::{CapacityApproval, CapacityChange};
+use mesa_types::payment_id::RECORDS_PER_PAGE;
 use mesa_types::state::{Account, Asset, Global, Market, MarketTables, StateTables, Wallet};
 use mesa_types::transaction::Authorization;
 use mesa_types::{
     AccountId, AssetId, Block, BlockClock, BlockHeader, BlockId, BlockResult, ChainId, ChangeApproval,
-    Envelope, ExecutedBlock, GenesisValidators, Hash, Instruction, Member, PayloadBuilder, PublicKey,
-    ShortList, Signature, SigningDomain, Slot, TransactionBody, ValidatorChange, ValidatorId, ValidatorInfo,
-    WalletId,
+    Envelope, ExecutedBlock, GenesisValidators, Hash, Instruction, LogPosition, Member, PayloadBuilder,
+    PaymentId, PublicKey, ShortList, Signature, SigningDomain, Slot, TransactionBody, ValidatorChange,
+    ValidatorId, ValidatorInfo, WalletId,
 };
 
 /// The id of every test chain.
 pub const CHAIN_ID: ChainId = ChainId([7; 32]);
 /// The genesis balance of every account.
 pub const INITIAL_BALANCE: u64 = 1_000_000_000;
+/// The time of the first block of rules version 7 in generated histories.
+pub const START_TIME_MS: u64 = 1_800_000_000_000;
 pub(crate) const KEY_COUNT: usize = 16;
 const ASSET_COUNT: u32 = 3;
 
@@ -51,6 +55,41 @@ pub fn build_approval(change: ValidatorChange, validator: u16, key: PublicKey) -
         validator: ValidatorId(validator),
         signature,
     }))
+}
+
+/// Builds the `approve_capacity` of `validator`, signed with `key`.
+pub fn build_capacity_approval(change: CapacityChange, validator: u16, key: PublicKey) -> Instruction {
+    let signature =
+        find_signing_key(key).sign_digest(SigningDomain::Change, &change.compute_digest(&CHAIN_ID));
+    Instruction::ApproveCapacity(Box::new(CapacityApproval {
+        change,
+        validator: ValidatorId(validator),
+        signature,
+    }))
+}
+
+/// Builds a payment id that starts with `number`, and is otherwise zero.
+pub fn build_payment_id(number: u64) -> PaymentId {
+    let mut id = PaymentId::ZERO;
+    id.0[..8].copy_from_slice(&number.to_le_bytes());
+    id
+}
+
+/// Returns the position at `index` of the log of `wallet`, if that is retained or is the log's end.
+pub fn find_position(tables: &StateTables, wallet: WalletId, index: u64) -> Option<LogPosition> {
+    let log = tables.payment_logs.iter().find(|log| log.wallet == wallet)?;
+    if index >= log.length {
+        return (index == log.length).then(|| log.get_end());
+    }
+    let pages = tables.payment_pages.iter().zip(tables.payment_records.chunks(RECORDS_PER_PAGE as usize));
+    pages.filter(|(page, _)| page.wallet == wallet).find_map(|(page, records)| {
+        let start = page.get_start()?;
+        let offset = index.checked_sub(start.index).filter(|offset| *offset < RECORDS_PER_PAGE.into())?;
+        let chain_value = records[..offset as usize]
+            .iter()
+            .fold(start.chain_value, |value, record| value.compute_next(record));
+        Some(LogPosition { index, chain_value })
+    })
 }
 
 /// Returns the genesis account of `wallet` in `asset`.
@@ -281,10 +320,10 @@ pub const VECTOR_WALLET_COUNT: u32 = 4;
 /// Builds that genesis for `rules_version`, with a cost limit that a block of three entries can reach.
 pub fn build_vector_genesis(rules_version: u8) -> Chain {
     let chain = Chain::new(VECTOR_WALLET_COUNT, |tables| {
-        tables.global.block_cost_limit = 2_500;
+        tables.global.block_cost_limit = if rules_version >= 7 { 8_000 } else { 2_500 };
         if rules_version >= 3 {
             make_assets_freezable(tables);
         }
     });
-    Chain { rules_version, ..chain }
+    Chain { rules_version, time_ms: if rules_version >= 7 { START_TIME_MS } else { 0 }, ..chain }
 }

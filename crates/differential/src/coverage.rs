@@ -1,10 +1,12 @@
-//! Which cases of rules versions 3 to 5 a history has reached.
+//! Which cases of rules versions 3 to 7 a history has reached.
 
 use std::collections::{BTreeSet, HashSet};
 use std::fmt::Debug;
 use std::mem::{Discriminant, discriminant};
 
-use mesa_types::{Code, Event, ExecutedBlock, Instruction, TimeInForce, Transaction, TransactionBody};
+use mesa_types::{
+    Code, Event, ExecutedBlock, Identity, Instruction, TimeInForce, Transaction, TransactionBody,
+};
 
 /// Each instruction or flag, with the codes and events that versions 3 to 5 give it.
 const CASES: [(&str, &str); 37] = [
@@ -70,8 +72,82 @@ const CASES: [(&str, &str); 37] = [
     ("TradeNonceRevocation", "Applied InvalidKey UnauthorizedKey ApprovalRequired"),
     ("BlockEnd", "OrderExpired"),
 ];
-const FLAG_NAMES: [&str; 6] =
-    ["Sponsored", "FillOrKill", "LongReference", "ClientFields", "TradeNonce", "TradeNonceRevocation"];
+const VERSION_7_CASES: &[(&str, &str)] = &[
+    (
+        "PlaceTimedHold",
+        "Malformed HoldExpired InvalidParameter NotAuthorized InsufficientFunds Frozen TimedHoldPlaced PaymentRecorded",
+    ),
+    (
+        "ExtendTimedHold",
+        "Malformed UnknownHold WrongHoldKind HoldExpired InvalidParameter TimedHoldChanged HoldChanged",
+    ),
+    ("PlaceTimedOrder", "Malformed InvalidParameter OrderExpired Fill OrderPlaced CancelOnly"),
+    ("ScheduleTimedCancel", "Malformed Applied NoSeat SeatSuspended"),
+    (
+        "RequestAcceptance",
+        "Malformed NoPaymentLog HoldExpired InvalidParameter NotAuthorized AcceptanceRequested PaymentRepeated",
+    ),
+    (
+        "AcceptHold",
+        "Malformed UndeclaredResource UnknownHold WrongHoldKind NotAuthorized HoldExpired PaymentConflict Frozen Credit",
+    ),
+    (
+        "RejectHold",
+        "Malformed UnknownHold WrongHoldKind NotAuthorized HoldExpired PaymentConflict HoldRejected",
+    ),
+    ("SetAcceptance", "Malformed UndeclaredResource AcceptanceRequired CapacityExhausted AcceptanceSet"),
+    (
+        "ReservePaymentLog",
+        "Malformed UndeclaredResource UnknownAccount NotAuthorized AssetMismatch CapacityExhausted LimitExceeded Debit PaymentLogResized",
+    ),
+    ("ReleasePaymentLog", "Malformed UnknownAccount NotAuthorized NoPaymentLog Credit PaymentLogResized"),
+    ("CancelPayments", "Malformed NoPaymentLog PaymentRecorded PaymentFailed PaymentRepeated"),
+    ("ImportPayments", "Malformed NoPaymentLog PaymentRecorded PaymentFailed PaymentRepeated"),
+    ("ApproveCapacity", "Malformed Applied ChangePending InvalidParameter NotAuthorized CapacitySet"),
+    (
+        "SetRegistrar",
+        "Malformed UndeclaredResource NotAuthorized UnknownWallet CapacityExhausted RegistrarSet",
+    ),
+    ("RestrictOpening", "Malformed NotAuthorized OpeningRestricted"),
+    (
+        "Transfer",
+        "AcceptanceRequired NoPaymentLog DuplicatePayment PaymentConflict PaymentCancelled EarlierFailure PositionEvicted InvalidPosition PaymentRecorded PaymentRepeated",
+    ),
+    ("TransferBatch", "NoPaymentLog PaymentRecorded PaymentRepeated"),
+    ("Settle", "AcceptanceRequired PaymentRecorded"),
+    ("Mint", "AcceptanceRequired PaymentRecorded"),
+    ("Burn", "PaymentRecorded"),
+    ("Withdraw", "PaymentRecorded"),
+    ("Deposit", "CapacityExhausted PaymentRecorded"),
+    ("AtomicBatch", "AcceptanceRequired PaymentRecorded"),
+    ("PlaceHold", "PaymentRecorded"),
+    ("CaptureHold", "HoldExpired WrongHoldKind PaymentRecorded"),
+    ("CaptureHoldPart", "AcceptanceRequired TimedHoldChanged"),
+    ("VoidHold", "WrongHoldKind"),
+    ("ExtendHold", "WrongHoldKind TimedHoldChanged"),
+    ("SetGuardians", "AcceptanceRequired CapacityExhausted GuardiansChanged"),
+    ("OpenWallet", "NotAuthorized CapacityExhausted"),
+    ("OpenAccount", "NotAuthorized CapacityExhausted"),
+    ("Deadline", "Malformed Applied Expired FeeTooLow"),
+    (
+        "TemporaryNonce",
+        "Applied Expired WrongNonce SequenceTooLong UnauthorizedKey ApprovalRequired TimedHoldPlaced",
+    ),
+    ("Return", "Applied PaymentRecorded PaymentRepeated"),
+    ("Attachment", "Applied UnauthorizedKey PaymentRecorded"),
+];
+const FLAG_NAMES: [&str; 10] = [
+    "Sponsored",
+    "FillOrKill",
+    "LongReference",
+    "ClientFields",
+    "TradeNonce",
+    "TradeNonceRevocation",
+    "Deadline",
+    "TemporaryNonce",
+    "Return",
+    "Attachment",
+];
 
 /// An instruction, its flags, a code and an event.
 type CaseKey =
@@ -103,6 +179,10 @@ fn list_flags(body: &TransactionBody) -> [bool; FLAG_NAMES.len()] {
         body.client_fields.is_some(),
         is_trade && !is_revocation,
         is_trade && is_revocation,
+        body.extension.is_some(),
+        body.get_temporary_sequence().is_some(),
+        matches!(body.get_identity(), Identity::Return { .. }),
+        body.get_attachment().is_some(),
     ]
 }
 
@@ -156,11 +236,11 @@ impl Coverage {
         }
     }
 
-    /// Lists the cases that no recorded block has reached.
-    pub fn list_missing_cases(&self) -> Vec<String> {
-        let cases = CASES.iter().flat_map(|(subject, outcomes)| {
-            outcomes.split(' ').map(move |outcome| format!("{subject} {outcome}"))
-        });
+    /// Lists the cases up to `rules_version` that no recorded block has reached.
+    pub fn list_missing_cases(&self, rules_version: u8) -> Vec<String> {
+        let cases = CASES.iter().chain(if rules_version >= 7 { VERSION_7_CASES } else { &[] }).flat_map(
+            |(subject, outcomes)| outcomes.split(' ').map(move |outcome| format!("{subject} {outcome}")),
+        );
         cases.filter(|case| !self.names.contains(case)).collect()
     }
 }

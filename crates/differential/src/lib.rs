@@ -12,8 +12,9 @@ mod properties;
 mod scenario;
 
 pub use chain::{
-    CHAIN_ID, Chain, INITIAL_BALANCE, Signing, VECTOR_WALLET_COUNT, build_approval, build_member,
-    build_vector_genesis, get_account, get_key, make_assets_freezable, maximize_balances,
+    CHAIN_ID, Chain, INITIAL_BALANCE, START_TIME_MS, Signing, VECTOR_WALLET_COUNT, build_approval,
+    build_capacity_approval, build_member, build_payment_id, build_vector_genesis, find_position,
+    get_account, get_key, make_assets_freezable, maximize_balances,
 };
 pub use coverage::Coverage;
 pub use generator::{Generator, Profile};

@@ -3,12 +3,12 @@
 use std::collections::HashMap;
 
 use mesa_executor::Strategy;
-use mesa_types::block::{FIRST_RULES_VERSION, LATEST_RULES_VERSION};
+use mesa_types::block::FIRST_RULES_VERSION;
 use mesa_types::state::StateTables;
-use mesa_types::{Code, ExecutedBlock};
+use mesa_types::{Code, ExecutedBlock, RuleSet};
 use rand::RngCore;
 
-use crate::{Chain, ExecutorPair, Generator, Profile, make_assets_freezable};
+use crate::{Chain, ExecutorPair, Generator, Profile, START_TIME_MS, make_assets_freezable};
 
 /// How many entries ended with each code.
 pub type CodeCounts = HashMap<Code, u64>;
@@ -20,7 +20,7 @@ pub struct Scenario {
     pub profile: Profile,
     /// The number of executed blocks, abandoned ones included.
     pub block_count: usize,
-    /// Blocks below this height have rules version 1. Versions 2 to 4 follow, and then the latest one.
+    /// Blocks below this height have rules version 1. Each later version follows, and the latest one starts after a quarter of the blocks.
     pub activation_height: u64,
     /// Changes the genesis of [`Chain::new`].
     pub configure_genesis: fn(&mut StateTables),
@@ -51,12 +51,19 @@ impl Scenario {
         for _ in 0..block_count {
             pair.chain.rules_version = match (pair.chain.height + 1).checked_sub(activation_height) {
                 None => FIRST_RULES_VERSION,
-                Some(age) if age < block_count as u64 / 8 => 2,
-                Some(age) if age < block_count as u64 / 4 => 3,
-                Some(age) if age < block_count as u64 / 3 => 4,
-                Some(age) if age < block_count as u64 / 2 => 5,
-                Some(_) => LATEST_RULES_VERSION,
+                Some(age) => {
+                    (2 + 20 * age / block_count.max(1) as u64).min(RuleSet::MAX_VERSION.into()) as u8
+                }
             };
+            if pair.chain.rules_version >= 7 {
+                // A block can repeat its parent's time, or follow an outage.
+                let step_ms = if random.next_u32().is_multiple_of(64) {
+                    25_000
+                } else {
+                    [0, 1, 10, 10, 10, 10, 20, 30][random.next_u32() as usize % 8]
+                };
+                pair.chain.time_ms = pair.chain.time_ms.max(START_TIME_MS) + step_ms;
+            }
             let entry_count = random.next_u32() as usize % (profile.max_entry_count + 1);
             let entries = Generator::new(random, profile, &pair.chain).generate_entries(entry_count);
             let strategy = [Strategy::Parallel, Strategy::Serial, Strategy::Parallel, Strategy::Auto];

@@ -5,7 +5,7 @@ use mesa_differential::{
 };
 use mesa_executor::Strategy;
 use mesa_types::state::StateTables;
-use mesa_types::{Code, FIRST_TRADE_NONCE};
+use mesa_types::{Code, FIRST_TRADE_NONCE, RuleSet};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -76,17 +76,17 @@ fn executors_agree_on_mostly_failing_blocks_and_reach_every_code() {
     let counts =
         run_seeds(Profile { wallet_count: 30, error_rate: 50, block_cost_limit: 200_000, ..BASE }, 200);
     assert!(compute_applied_percent(&counts) < 25, "{counts:?}");
-    // `limit_exceeded` needs a large state; tests/rules covers it.
+    // The codes of a payment log need a longer history, which the next test has.
     for code in (0..=Code::CancelOnly as u16)
         .filter_map(Code::from_number)
-        .filter(|code| ![Code::LimitExceeded, Code::SequenceTooLong].contains(code))
+        .filter(|code| *code != Code::LimitExceeded)
     {
         assert!(counts.contains_key(&code), "no entry ended with {code:?}");
     }
 }
 
 #[test]
-fn executors_agree_on_every_case_of_versions_3_to_5() {
+fn executors_agree_on_every_case_of_versions_3_to_7() {
     let profile = Profile { wallet_count: 12, max_entry_count: 400, error_rate: 12, ..BASE };
     let scenario = Scenario { profile, block_count: 3_000, activation_height: 40, configure_genesis: |_| {} };
     let (mut coverage, mut min_fee_change_count) = (Coverage::default(), 0);
@@ -96,7 +96,7 @@ fn executors_agree_on_every_case_of_versions_3_to_5() {
             min_fee_change_count += usize::from(executed.delta.min_fee.is_some());
         })
     });
-    assert_eq!(coverage.list_missing_cases(), [""; 0]);
+    assert_eq!(coverage.list_missing_cases(RuleSet::MAX_VERSION), [""; 0]);
     assert!(min_fee_change_count > 5, "min_fee_change_count is {min_fee_change_count}");
 }
 

@@ -1,4 +1,4 @@
-//! Both executors reproduce the specification's vectors. `examples/generate_vectors.rs` writes those of the latest version.
+//! Both executors reproduce the specification's vectors. `examples/generate_vectors` writes those of the latest version.
 
 use std::collections::HashSet;
 
@@ -47,6 +47,13 @@ fn both_executors_reproduce_the_vectors_of_version_5() {
         replay_vectors(5, include_str!("../../../docs/execution-vectors-5.json")),
         [Code::LimitExceeded]
     );
+}
+
+#[test]
+fn both_executors_reproduce_the_vectors_of_version_7() {
+    let missing = replay_vectors(7, include_str!("../../../docs/execution-vectors-7.json"));
+    let is_earlier = |code: &Code| *code as u16 <= Code::CancelOnly as u16 && *code != Code::SequenceTooLong;
+    assert!(missing.iter().all(is_earlier), "no receipt has one of {missing:?}");
 }
 
 /// Returns the codes of `rules_version` that no receipt has.

@@ -4,8 +4,9 @@ use std::collections::HashMap;
 
 use mesa_differential::{CHAIN_ID, Chain, Generator, Profile, Signing, get_account, get_key};
 use mesa_ledger::{ExecutionOutput, State};
-use mesa_types::block::{FIRST_RULES_VERSION, LATEST_RULES_VERSION};
-use mesa_types::{AccountId, Block, Code, ExecutedBlock, Instruction, Leg, Reference};
+use mesa_types::block::FIRST_RULES_VERSION;
+use mesa_types::state::StateTables;
+use mesa_types::{AccountId, Block, Code, ExecutedBlock, Instruction, Leg, Reference, RuleSet};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -74,7 +75,7 @@ fn matches_interleaving(
 
 #[test]
 fn sampled_interleavings_of_random_blocks_equal_the_serial_result() {
-    for rules_version in [FIRST_RULES_VERSION, LATEST_RULES_VERSION] {
+    for rules_version in [FIRST_RULES_VERSION, RuleSet::MAX_VERSION] {
         let mut random = StdRng::seed_from_u64(rules_version.into());
         let mut chain = Chain { rules_version, ..Chain::new(PROFILE.wallet_count, |_| {}) };
         let (mut shared_count, mut exclusive_count) = (0, 0);
@@ -91,12 +92,32 @@ fn sampled_interleavings_of_random_blocks_equal_the_serial_result() {
             shared_count += phases.shared_tasks.concat().len();
             exclusive_count += phases.exclusive_task.len();
             chain.advance_chain(&expected);
+            chain.time_ms += 10;
         }
         assert!(
             shared_count.min(exclusive_count) > 1_000,
             "{shared_count} shared, {exclusive_count} exclusive"
         );
     }
+}
+
+#[test]
+fn an_excerpt_of_the_state_yields_the_same_receipts() {
+    let mut random = StdRng::seed_from_u64(1);
+    let profile = Profile { wallet_count: 8, ..PROFILE };
+    let mut chain = Chain { rules_version: RuleSet::MAX_VERSION, ..Chain::new(profile.wallet_count, |_| {}) };
+    for _ in 0..1_500 {
+        let block = chain.build_block(&Generator::new(&mut random, profile, &chain).generate_entries(12));
+        let entries = Vec::from_iter(prepare_block(&block, Strategy::Serial).iter_entries().cloned());
+        let mut tables = StateTables { global: chain.tables.global, ..StateTables::default() };
+        tables.apply_delta(&chain.load_state().extract_inputs(block.get_header().get_clock(), &entries));
+        let (expected, _) = execute_block(&chain, &block, Strategy::Serial);
+        let (actual, _) = execute_block(&Chain { tables, ..chain.clone() }, &block, Strategy::Serial);
+        assert!(actual.receipts == expected.receipts, "the receipts of height {} differ", chain.height + 1);
+        chain.advance_chain(&expected);
+        chain.time_ms += 10;
+    }
+    assert!(chain.tables.payment_logs.iter().any(|log| log.first_index > 0));
 }
 
 #[test]

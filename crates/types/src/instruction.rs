@@ -8,7 +8,7 @@
 //! - Primary: `crates/ledger/src/programs/mod.rs`\* and the program beside it, `crates/ledger/src/excerpt.rs` if it
 //!   reads undeclared records, `crates/executor/src/accesses.rs`\*.
 //! - Auditor: `crates/auditor`, from the specification alone, by an author who has not read the primary.
-//! - Tests: `crates/differential` (the generator, `src/coverage.rs`, `tests/rules`, `examples/generate_vectors.rs`),
+//! - Tests: `crates/differential` (the generator, `src/coverage.rs`, `tests/rules`, `examples/generate_vectors`),
 //!   `crates/api/tests/documents.rs`, and the model and recorder in `crates/checker`.
 //! - Clients: `crates/client/src/checks`\*, `crates/cli` (a command, and `src/wallet/format.rs`\*),
 //!   `python/src/mesa_client/instructions.py`.

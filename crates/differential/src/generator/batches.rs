@@ -56,7 +56,10 @@ impl<R: RngCore> Generator<'_, R> {
         let count = self.draw_item([0, 1, 2, 2, 2, 3, 3, 4, 6, MAX_ATOMIC_INSTRUCTIONS]);
         let parts = (0..count).map(|_| match self.draw_below(5) {
             0 => Instruction::Transfer { leg: self.draw_leg(self.sender), reference: self.draw_reference() },
-            _ => self.draw_market_instruction(),
+            _ => {
+                let instruction = self.draw_market_instruction();
+                self.draw_timed_form(instruction)
+            }
         });
         Instruction::build_atomic_batch(parts).expect("each instruction is permitted")
     }

@@ -54,7 +54,7 @@ impl<R: RngCore> Generator<'_, R> {
         }
     }
 
-    fn draw_wallet_id(&mut self) -> WalletId {
+    pub(super) fn draw_wallet_id(&mut self) -> WalletId {
         let wallet = self.draw_wallet();
         WalletId(self.perturb_id(wallet.0, self.tables.wallets.len()))
     }
@@ -99,7 +99,10 @@ impl<R: RngCore> Generator<'_, R> {
         let mut change = match self.draw_below(3) {
             0 => build_change(set, self.random.next_u64()),
             _ => (set.start_slot.0..)
-                .map(|seed| ValidatorChange { proposal_slot: Slot(3), ..build_change(set, seed) })
+                .map(|seed| ValidatorChange {
+                    proposal_slot: self.get_change_proposal_slot(),
+                    ..build_change(set, seed)
+                })
                 .find(is_valid)
                 .expect("an empty change is valid"),
         };

@@ -3,13 +3,16 @@
 mod batches;
 mod controls;
 mod markets;
+mod payment_ids;
 mod trade_keys;
+mod version_7;
 
 use std::collections::HashMap;
 
 use mesa_types::block::FIRST_RULES_VERSION;
 use mesa_types::limits::MAX_HOLD_LIFETIME_SLOTS;
 use mesa_types::state::{Hold, StateTables, TradeSequence, Wallet};
+use mesa_types::temporary_sequence::SequenceName;
 use mesa_types::transaction::ClientFields;
 use mesa_types::{
     AccountId, AssetId, Envelope, GenesisValidators, Instruction, Leg, PublicKey, Reference, Resource,
@@ -44,6 +47,7 @@ pub struct Generator<'a, R> {
     tables: &'a StateTables,
     genesis: &'a GenesisValidators,
     slot: u64,
+    time_ms: u64,
     rules_version: u8,
     /// The factor of every drawn amount and quantity.
     amount_scale: u64,
@@ -51,6 +55,10 @@ pub struct Generator<'a, R> {
     wallets: HashMap<WalletId, Wallet>,
     /// Every trade sequence, as the earlier entries are expected to have left it.
     trade_sequences: HashMap<WalletId, TradeSequence>,
+    /// The next nonce of every temporary sequence, likewise.
+    temporary_nonces: HashMap<(WalletId, SequenceName), u64>,
+    /// The numbers of the payment ids that the drawn instruction was built for.
+    id_numbers: Vec<u64>,
     sender: WalletId,
     cosigners: Vec<WalletId>,
 }
@@ -77,6 +85,11 @@ impl<'a, R: RngCore> Generator<'a, R> {
                 .iter()
                 .map(|sequence| (sequence.wallet, *sequence))
                 .collect(),
+            time_ms: chain.time_ms,
+            temporary_nonces: (tables.temporary_sequences.iter())
+                .map(|sequence| ((sequence.wallet, sequence.name), sequence.get_nonce()))
+                .collect(),
+            id_numbers: Vec::new(),
             sender: WalletId(0),
             cosigners: Vec::new(),
         }
@@ -107,6 +120,13 @@ impl<'a, R: RngCore> Generator<'a, R> {
     /// Like [`Self::draw_version_3`].
     fn draw_version_5(&mut self, period: usize) -> bool {
         self.draw_below(period) == 0 && (self.rules_version >= 5 || self.draw_error())
+    }
+
+    /// Like [`Self::draw_version_3`], but never before version 6, whose vectors depend on the sequence of draws.
+    fn draw_version_7(&mut self, period: usize) -> bool {
+        self.rules_version >= 6
+            && self.draw_below(period) == 0
+            && (self.rules_version >= 7 || self.draw_error())
     }
 
     fn draw_item<T: Copy, const N: usize>(&mut self, items: [T; N]) -> T {
@@ -231,7 +251,9 @@ impl<'a, R: RngCore> Generator<'a, R> {
     fn draw_registry_instruction(&mut self) -> Instruction {
         let wallet = self.draw_wallet();
         let wallet = WalletId(self.perturb_id(wallet.0, self.tables.wallets.len()));
-        self.add_signer(self.tables.global.operator);
+        if !self.draw_version_7(2) {
+            self.add_signer(self.tables.global.operator);
+        }
         match self.draw_below(12) {
             0..3 => Instruction::OpenWallet { key: self.draw_key() },
             3..10 => Instruction::OpenAccount { wallet, asset: self.draw_asset() },
@@ -254,6 +276,9 @@ impl<'a, R: RngCore> Generator<'a, R> {
     }
 
     fn draw_instruction(&mut self) -> Instruction {
+        if self.draw_version_7(3) {
+            return self.draw_version_7_instruction();
+        }
         if self.draw_version_3(12) {
             return self.draw_control_instruction();
         }
@@ -338,6 +363,7 @@ impl<'a, R: RngCore> Generator<'a, R> {
     fn draw_body(&mut self) -> TransactionBody {
         self.sender = self.draw_wallet();
         let instruction = self.draw_instruction();
+        let instruction = self.draw_timed_form(instruction);
         let sponsor = self.draw_version_3(10).then(|| self.draw_sponsor());
         self.add_required_guardians(sponsor);
         // Four cosigners raise the required fee, which an exit and a trade key must then match.
@@ -375,6 +401,7 @@ impl<'a, R: RngCore> Generator<'a, R> {
             body.client_fields =
                 Some(ClientFields { salt, reserved_nonce_count: self.draw_item([0, 1, u16::MAX]) });
         }
+        self.draw_extension(&mut body);
         let required_fee = body.compute_required_fee(self.rules_version, self.tables.global.min_fee);
         body.envelope.fee = required_fee + self.draw_item([0, 0, 0, 1]);
         body
@@ -385,12 +412,21 @@ impl<'a, R: RngCore> Generator<'a, R> {
         let sender = self.get_wallet(self.sender);
         let can_use_trade_key = sender.trade_key != PublicKey::ZERO
             && body.instruction.permits_trade_key()
+            && (body.get_attachment().is_none() && body.get_identity().count_ids() == 0 || self.draw_error())
             && body.has_exact_fee(self.rules_version, self.tables.global.min_fee);
+        let fee_units = body.count_fee_units(self.rules_version);
         let mut sender_key = self.draw_sender_key(&mut body, can_use_trade_key);
+        // Temporary nonce 0 costs one more unit.
+        let min_fee = self.tables.global.min_fee;
+        body.envelope.fee = body.envelope.fee + min_fee * u64::from(body.count_fee_units(self.rules_version))
+            - min_fee * u64::from(fee_units);
         let rejection =
             self.draw_error().then(|| self.draw_below(if permits_invalid_signature { 9 } else { 7 }));
         match rejection {
-            Some(0) => body.envelope.expiry_slot = Slot(self.slot - 1),
+            Some(0) => {
+                body.envelope.expiry_slot =
+                    Slot(if body.extension.is_some() { self.time_ms } else { self.slot - 1 })
+            }
             Some(1) => {
                 body.envelope.fee = body
                     .compute_required_fee(self.rules_version, self.tables.global.min_fee)

@@ -35,7 +35,12 @@ impl<R: RngCore> Generator<'_, R> {
         if if sequence.is_granted() { uses_trade_key } else { is_revocation && self.draw_below(2) == 0 } {
             body.envelope.nonce = sequence.nonce;
         }
-        if uses_trade_key { sender.trade_key } else { sender.key }
+        let key = if uses_trade_key { sender.trade_key } else { sender.key };
+        if let Some(id) = body.get_temporary_sequence() {
+            body.envelope.nonce =
+                self.temporary_nonces.get(&(self.sender, id.compute_name(&key))).copied().unwrap_or(0);
+        }
+        key
     }
 
     /// Gives `body` the next nonce of the sender's other sequence.
@@ -52,8 +57,20 @@ impl<R: RngCore> Generator<'_, R> {
         let (version, min_fee) = (self.rules_version, self.tables.global.min_fee);
         let is_permitted =
             body.accepts_sender_key(&sender_key, &sender, version, min_fee, || sequence.is_granted());
-        let nonce = if body.has_trade_nonce(version) { &mut sequence.nonce } else { &mut sender.nonce };
-        if !is_permitted || body.get_min_rules_version() > version || *nonce != body.envelope.nonce {
+        let temporary_sequence = body.get_temporary_sequence();
+        let nonce = match temporary_sequence {
+            Some(id) => self.temporary_nonces.entry((self.sender, id.compute_name(&sender_key))).or_default(),
+            None if body.has_trade_nonce(version) => &mut sequence.nonce,
+            None => &mut sender.nonce,
+        };
+        let is_rejected = body.check_id_count().is_err()
+            || temporary_sequence
+                .is_some_and(|id| id.deadline_ms <= self.time_ms || id.is_too_long(self.time_ms));
+        if !is_permitted
+            || is_rejected
+            || body.get_min_rules_version() > version
+            || *nonce != body.envelope.nonce
+        {
             return;
         }
         *nonce = nonce.saturating_add(1);

@@ -1,12 +1,11 @@
 //! States and instructions for the tests of single rules.
 
-use mesa_differential::{Chain, ExecutorPair, Signing, get_account};
+use mesa_differential::{Chain, ExecutorPair, Signing, build_payment_id, get_account};
 use mesa_executor::Strategy;
-use mesa_types::block::LATEST_RULES_VERSION;
 use mesa_types::state::{Hold, Order, Seat, StateTables};
 use mesa_types::{
-    Code, Event, ExecutedBlock, Expiry, Funding, Instruction, Leg, MarketId, Quote, Reference, SelfTrade,
-    ShortList, Side, Slot, TimeInForce, TransactionBody, WalletId,
+    Code, Event, ExecutedBlock, Expiry, Funding, Identity, Instruction, Leg, LogPosition, MarketId, Quote,
+    Reference, RuleSet, SelfTrade, ShortList, Side, Slot, TimeInForce, TransactionBody, WalletId,
 };
 
 pub const MARKET: MarketId = MarketId(0);
@@ -14,7 +13,7 @@ pub const SEAT_FUNDS: u64 = 10_000_000;
 pub const ASK_PRICE: u64 = 100;
 
 pub fn start_pair(configure: impl FnOnce(&mut StateTables)) -> ExecutorPair {
-    start_pair_under(LATEST_RULES_VERSION, configure)
+    start_pair_under(RuleSet::MAX_VERSION, configure)
 }
 
 pub fn start_pair_under(rules_version: u8, configure: impl FnOnce(&mut StateTables)) -> ExecutorPair {
@@ -85,6 +84,58 @@ pub fn assert_codes<const N: usize>(
         pair.execute_instructions(cases.clone().map(|(sender, instruction, _)| (sender, instruction)));
     assert_eq!(list_codes(&executed), cases.map(|(.., code)| code));
     executed
+}
+
+/// Builds a body with a deadline that never passes, and with the payment ids of `id_numbers` at `position`.
+pub fn build_with_ids(
+    chain: &Chain,
+    sender: u32,
+    instruction: Instruction,
+    position: LogPosition,
+    id_numbers: &[u64],
+) -> TransactionBody {
+    let mut body = chain.build_body(sender, 0, instruction);
+    body.set_deadline(u64::MAX).identity =
+        Identity::new(position, id_numbers.iter().copied().map(build_payment_id)).unwrap();
+    body
+}
+
+/// Executes `bodies` as one block, with the required fees and the wallets' keys. It sets each nonce that is not temporary.
+pub fn execute_bodies(
+    pair: &mut ExecutorPair,
+    bodies: impl IntoIterator<Item = TransactionBody>,
+) -> ExecutedBlock {
+    let (chain, mut wallets) = (&pair.chain, pair.chain.tables.wallets.clone());
+    let entries = Vec::from_iter(bodies.into_iter().map(|mut body| {
+        if body.get_temporary_sequence().is_none() {
+            let nonce = &mut wallets[body.envelope.wallet.to_index()].nonce;
+            body.envelope.nonce = std::mem::replace(nonce, *nonce + 1);
+        }
+        body.envelope.fee = body.compute_required_fee(chain.rules_version, chain.tables.global.min_fee);
+        Signing::Simulated.sign_transaction(&body, |wallet| wallets[wallet.to_index()].key)
+    }));
+    pair.execute_block(chain.build_block(&entries), Strategy::Parallel)
+}
+
+/// Builds a `reserve_payment_log` of `wallet` that takes any step and pays any price.
+pub fn build_reservation(wallet: u32, page_count: u32) -> Instruction {
+    Instruction::ReservePaymentLog {
+        account: get_account(wallet, 0),
+        page_count,
+        max_step: u8::MAX,
+        max_deposit: u64::MAX,
+    }
+}
+
+/// Lists the events of receipt `index`, without the fee.
+pub fn list_effects(executed: &ExecutedBlock, index: usize) -> Vec<Event> {
+    executed
+        .receipts
+        .get(index)
+        .unwrap()
+        .iter_events()
+        .filter(|event| !matches!(event, Event::Fee(_)))
+        .collect()
 }
 
 pub fn get_balance(pair: &ExecutorPair, wallet: u32, asset: u32) -> u64 {

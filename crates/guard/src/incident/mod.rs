@@ -10,7 +10,7 @@ use bytes::Bytes;
 use mesa_auditor::Auditor;
 use mesa_executor::Executor;
 use mesa_ledger::Entry;
-use mesa_types::{BlockHeader, BlockResult, ChainId, Hash, ReceiptList, Resource};
+use mesa_types::{BlockHeader, BlockResult, ChainId, Hash, ReceiptList, Resource, TableId};
 
 use self::records::{EncodedExtension, EncodedState, list_record_differences};
 pub use self::records::{RecordDifference, RecordKey};
@@ -18,7 +18,7 @@ pub use self::replay::{ReceiptDifference, ReplayReport};
 use crate::executors::Outcome;
 
 const MAGIC: &[u8; 8] = b"MESAINCD";
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 
 /// Why a bundle cannot be read or replayed.
 #[derive(Debug, thiserror::Error)]
@@ -108,8 +108,8 @@ impl Incident {
     /// Writes the bundle into `directory`, unless it is there already, and returns its path. It replaces no other bundle.
     pub(crate) fn write(&self, directory: &Path) -> std::io::Result<PathBuf> {
         let (version, body) = match &self.extension {
-            Some(extension @ EncodedExtension { trade_sequences: Some(records), .. }) => {
-                (VERSION, borsh::to_vec(&(self, extension, records))?)
+            Some(extension) if !extension.later_tables.is_empty() => {
+                (VERSION, borsh::to_vec(&(self, extension, &extension.later_tables))?)
             }
             Some(extension) => (2, borsh::to_vec(&(self, extension))?),
             None => (1, borsh::to_vec(self)?),
@@ -143,13 +143,14 @@ impl Incident {
         if version == 1 {
             return borsh::from_slice(body).map_err(to_malformed);
         }
-        if version == 2 {
-            let (incident, extension) = borsh::from_slice(body).map_err(to_malformed)?;
-            return Ok(Self { extension: Some(extension), ..incident });
+        let (incident, mut extension): (Self, EncodedExtension) =
+            BorshDeserialize::deserialize(&mut body).map_err(to_malformed)?;
+        extension.later_tables = match version {
+            2 => borsh::from_slice(body).map(|()| Vec::new()),
+            3 => borsh::from_slice(body).map(|records| vec![(TableId::TradeSequences, records)]),
+            _ => borsh::from_slice(body),
         }
-        let (incident, mut extension, records): (_, EncodedExtension, _) =
-            borsh::from_slice(body).map_err(to_malformed)?;
-        extension.trade_sequences = Some(records);
+        .map_err(to_malformed)?;
         Ok(Self { extension: Some(extension), ..incident })
     }
 }

@@ -12,6 +12,7 @@ use mesa_types::{
 use serde::Serialize;
 
 use super::{IncidentError, to_malformed};
+use crate::comparison::to_auditor_table;
 
 /// The largest table that the specification allows.
 const MAX_TABLE_RECORDS: u32 = 1 << 31;
@@ -127,10 +128,11 @@ impl RecordDifference {
     /// Returns the record's bytes after a replay that ended in `tables`.
     pub(super) fn read_replayed_value<'a>(&'a self, tables: &'a StateTables) -> &'a [u8] {
         let value = self.key.read_record(tables);
-        // A wallet or account is zero only if the bundle omits it. The block cannot write it, so it keeps its value.
-        let is_omitted = matches!(self.key, RecordKey::Wallet(_) | RecordKey::Account(_))
-            && !value.is_empty()
-            && value.iter().all(|byte| *byte == 0);
+        // A wallet, account or payment record is zero only if the bundle omits it. The block cannot write it, so it keeps its value.
+        let is_omitted =
+            matches!(self.key, RecordKey::Wallet(_) | RecordKey::Account(_) | RecordKey::PaymentRecord(_))
+                && !value.is_empty()
+                && value.iter().all(|byte| *byte == 0);
         if is_omitted { &self.auditor } else { value }
     }
 }
@@ -141,7 +143,7 @@ pub(super) fn list_record_differences(delta: &StateDelta, auditor: &Auditor) -> 
         table: Table,
         delta: &TableDelta<R>,
     ) -> impl Iterator<Item = (Table, u32, &[u8])> {
-        delta.0.iter().map(move |(index, record)| (table, *index, bytemuck::bytes_of(record)))
+        delta.iter_records().map(move |(index, record)| (table, index, record))
     }
     let auditor_writes = auditor.list_last_changes();
     let market_records = delta.markets.iter().flat_map(|market| {
@@ -149,12 +151,10 @@ pub(super) fn list_record_differences(delta: &StateDelta, auditor: &Auditor) -> 
             .chain(iter_records(Table::Seats(market.id.0), &market.seats))
             .chain(iter_records(Table::Orders(market.id.0), &market.orders))
     });
-    let primary_writes = iter_records(Table::Wallets, &delta.wallets)
-        .chain(iter_records(Table::Accounts, &delta.accounts))
-        .chain(iter_records(Table::Assets, &delta.assets))
-        .chain(iter_records(Table::Holds, &delta.holds))
-        .chain(iter_records(Table::Policies, &delta.policies))
-        .chain(iter_records(Table::TradeSequences, &delta.trade_sequences))
+    let primary_writes = (TableId::ALL.into_iter())
+        .flat_map(|table| {
+            delta.iter_records(table).map(move |(index, record)| (to_auditor_table(table), index, record))
+        })
         .chain(market_records);
     // Where only the auditor wrote, the primary still has the prior value.
     let prior_values = auditor_writes
@@ -180,27 +180,39 @@ pub(super) struct EncodedTable {
 }
 
 impl EncodedTable {
+    fn from_records<'a>(records: impl Iterator<Item = (u32, &'a [u8])>) -> Self {
+        let (indexes, records): (Vec<u32>, Vec<&[u8]>) = records.unzip();
+        Self { indexes, records: records.concat() }
+    }
+
     fn new<R: Pod>(delta: &TableDelta<R>) -> Self {
-        let (indexes, records): (Vec<u32>, Vec<R>) = delta.0.iter().copied().unzip();
-        Self { indexes, records: bytemuck::cast_slice(&records).to_vec() }
+        Self::from_records(delta.iter_records())
+    }
+
+    /// Validates the table for records of `record_size` bytes, and returns its length.
+    fn check_length(&self, record_size: usize) -> Result<usize, IncidentError> {
+        let (expected, actual) = (self.indexes.len() * record_size, self.records.len());
+        if actual != expected {
+            return Err(to_malformed(format!("a table has {actual} bytes, expected {expected}")));
+        }
+        match self.indexes.iter().copied().max() {
+            Some(index @ MAX_TABLE_RECORDS..) => {
+                Err(to_malformed(format!("a record index is {index}, expected below {MAX_TABLE_RECORDS}")))
+            }
+            last_index => Ok(last_index.map_or(0, |index| index as usize + 1)),
+        }
+    }
+
+    fn write_records(&self, record_size: usize, table: &mut [u8]) {
+        for (index, bytes) in self.indexes.iter().zip(self.records.chunks(record_size)) {
+            table[*index as usize * record_size..][..record_size].copy_from_slice(bytes);
+        }
     }
 
     /// Builds a table that is zero except for the encoded records.
     fn expand_records<R: Pod>(&self) -> Result<Vec<R>, IncidentError> {
-        let (expected, actual) = (self.indexes.len() * size_of::<R>(), self.records.len());
-        if actual != expected {
-            return Err(to_malformed(format!("a table has {actual} bytes, expected {expected}")));
-        }
-        let last_index = self.indexes.iter().copied().max();
-        if let Some(index @ MAX_TABLE_RECORDS..) = last_index {
-            return Err(to_malformed(format!(
-                "a record index is {index}, expected below {MAX_TABLE_RECORDS}"
-            )));
-        }
-        let mut table = bytemuck::zeroed_vec(last_index.map_or(0, |index| index as usize + 1));
-        for (index, bytes) in self.indexes.iter().zip(self.records.chunks(size_of::<R>())) {
-            table[*index as usize] = bytemuck::pod_read_unaligned(bytes);
-        }
+        let mut table = bytemuck::zeroed_vec(self.check_length(size_of::<R>())?);
+        self.write_records(size_of::<R>(), bytemuck::cast_slice_mut(&mut table));
         Ok(table)
     }
 }
@@ -262,25 +274,29 @@ pub(super) struct EncodedExtension {
     genesis: GenesisValidators,
     governance: Option<Governance>,
     policies: EncodedTable,
-    /// Present if the state has one. It follows the other fields, and the bundle then has version 3.
+    /// The tables that follow the policies, unless they are empty. They follow the other fields: the trade sequences
+    /// alone in version 3, and this list from version 4.
     #[borsh(skip)]
-    pub(super) trade_sequences: Option<EncodedTable>,
+    pub(super) later_tables: Vec<(TableId, EncodedTable)>,
 }
 
 impl EncodedExtension {
     pub(super) fn new(genesis: &GenesisValidators, inputs: &StateDelta) -> Self {
         let (governance, policies) =
             (inputs.governance.as_deref().cloned(), EncodedTable::new(&inputs.policies));
-        let trade_sequences =
-            (!inputs.trade_sequences.0.is_empty()).then(|| EncodedTable::new(&inputs.trade_sequences));
-        Self { genesis: genesis.clone(), governance, policies, trade_sequences }
+        let later_tables = (TableId::ALL.into_iter().filter(|table| *table > TableId::Policies))
+            .map(|table| (table, EncodedTable::from_records(inputs.iter_records(table))))
+            .filter(|(_, records)| !records.indexes.is_empty());
+        Self { genesis: genesis.clone(), governance, policies, later_tables: later_tables.collect() }
     }
 
     /// Adds the records to `tables`, and returns the genesis validators.
     pub(super) fn extend_tables(&self, tables: &mut StateTables) -> Result<GenesisValidators, IncidentError> {
         tables.policies = self.policies.expand_records()?;
-        if let Some(records) = &self.trade_sequences {
-            tables.trade_sequences = records.expand_records()?;
+        for (table, records) in &self.later_tables {
+            let record_size = table.get_record_size();
+            records
+                .write_records(record_size, tables.reset_table(*table, records.check_length(record_size)?));
         }
         tables.governance = self.governance.clone().map(Into::into);
         Ok(self.genesis.clone())

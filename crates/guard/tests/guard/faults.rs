@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use mesa_differential::{Chain, Signing, get_account};
+use mesa_differential::{Chain, Signing, build_payment_id, get_account};
 use mesa_guard::incident::{Incident, RecordKey, ReplayReport};
 use mesa_guard::{AuditObserver, Fault, FaultKind, GuardEvent};
 use mesa_types::{
-    ExecutedBlock, Funding, Hash, Instruction, Leg, MarketId, Quote, Reference, SelfTrade, Side, Slot,
-    TimeInForce,
+    ExecutedBlock, Funding, Hash, Identity, Instruction, Leg, MarketId, Quote, Reference, SelfTrade, Side,
+    Slot, TimeInForce,
 };
 
 use crate::division::append_noops;
@@ -89,6 +89,38 @@ fn assert_veto_settles(test: &TestGuard, expected: &ExecutedBlock) {
     };
     assert_eq!([*auditor_result_hash, *result_hash], [expected.result.compute_hash(); 2]);
     assert_same_result(actual, expected);
+}
+
+#[test]
+fn the_bundle_of_a_repeated_payment_id_replays() {
+    let mut chain = Chain { rules_version: 7, ..build_genesis() };
+    let test = TestGuard::start(&chain);
+    let reservation = Instruction::ReservePaymentLog {
+        account: get_account(1, 0),
+        page_count: 1,
+        max_step: 1,
+        max_deposit: 9,
+    };
+    let entries = chain.sign_all(Signing::Real, [(1, reservation)]);
+    test.assert_executes(&append_block(&mut chain, &entries));
+    let append_payments = |chain: &mut Chain, id_numbers: [u64; 2]| {
+        let wallet = chain.tables.wallets[1];
+        let entries = Vec::from_iter((wallet.nonce..).zip(id_numbers).map(|(nonce, id_number)| {
+            let leg = Leg { from: get_account(1, 1), to: get_account(2, 1), amount: 50 };
+            let mut body =
+                chain.build_body(1, nonce, Instruction::Transfer { leg, reference: Reference::default() });
+            body.set_deadline(1).identity =
+                Identity::new(Default::default(), [build_payment_id(id_number)]).unwrap();
+            Signing::Real.sign_transaction(&body, |_| wallet.key)
+        }));
+        append_block(chain, &entries)
+    };
+    test.assert_executes(&append_payments(&mut chain, [1, 2]));
+    inject_fault(&test, "wrong-receipt", Slot(chain.slot.0 + 1), None);
+    assert!(matches!(test.execute_block(&append_payments(&mut chain, [2, 3]))[0], GuardEvent::Veto { .. }));
+    let report = replay_incident(&test, chain.slot);
+    assert_eq!(report.first_differing_transaction.unwrap().index, 1);
+    assert!(report.replay_matches_auditor && !report.replay_matches_primary);
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! Prints `docs/execution-vectors-N.json` for the rules version N in its argument: scripted blocks, then short random ones, each kept only if it covers a new case.
 
+mod version_7;
+
 use std::collections::BTreeSet;
 
 use mesa_differential::{
@@ -280,6 +282,11 @@ fn execute_version_5_blocks(pair: &mut ExecutorPair) -> Vec<ExecutedBlock> {
 }
 
 fn main() {
+    rayon::ThreadPoolBuilder::new()
+        .num_threads(1)
+        .use_current_thread()
+        .build_global()
+        .expect("no pool exists yet");
     let rules_version = std::env::args()
         .nth(1)
         .and_then(|version| version.parse().ok())
@@ -289,8 +296,11 @@ fn main() {
     let snapshot = hex::encode(pair.chain.encode_snapshot());
     let (mut random, mut covered, mut blocks) = (StdRng::seed_from_u64(0), BTreeSet::new(), Vec::new());
     if rules_version >= 4 {
-        let mut scripted = execute_version_4_blocks(&mut pair);
-        if rules_version >= 5 {
+        let mut scripted = match rules_version {
+            7.. => version_7::execute_version_7_blocks(&mut pair),
+            _ => execute_version_4_blocks(&mut pair),
+        };
+        if (5..7).contains(&rules_version) {
             scripted.extend(execute_version_5_blocks(&mut pair));
         }
         for executed in scripted {
@@ -299,7 +309,7 @@ fn main() {
         }
     }
     let mut scripted_blocks = list_scripted_blocks(pair.chain.tables.global.min_fee).into_iter();
-    for attempt in 0..40_000 {
+    for attempt in 0..if rules_version >= 7 { 12_000 } else { 40_000 } {
         let profile = Profile {
             wallet_count: VECTOR_WALLET_COUNT,
             max_entry_count: 0,
@@ -310,6 +320,9 @@ fn main() {
         let parent = pair.chain.clone();
         // Some blocks follow skipped slots, so that orders have expired and a scheduled set has started.
         pair.chain.slot.0 += [0, 0, 0, 0, 0, 8, 600][attempt % 7];
+        if rules_version >= 7 {
+            pair.chain.time_ms += [0, 1, 10, 10, 30][attempt % 5];
+        }
         let entries = match scripted_blocks.next() {
             Some(block) => {
                 parent.sign_all(Signing::Real, block.into_iter().map(|instruction| (3, instruction)))
@@ -320,8 +333,13 @@ fn main() {
         let cases = list_cases(&executed);
         let mut new_coverage = coverage.clone();
         new_coverage.record_block(&executed);
-        let has_new_case = cases.iter().any(|case| !covered.contains(case))
-            || new_coverage.list_missing_cases() != coverage.list_missing_cases();
+        // The file of version 7 leaves the earlier cases to the earlier files.
+        let count_missing = |coverage: &Coverage| {
+            coverage.list_missing_cases(rules_version).len()
+                - if rules_version >= 7 { coverage.list_missing_cases(6).len() } else { 0 }
+        };
+        let has_new_case = rules_version < 7 && cases.iter().any(|case| !covered.contains(case))
+            || count_missing(&new_coverage) != count_missing(&coverage);
         if executed.block.get_payload().len() > 2_000 || !has_new_case {
             pair.roll_back_to(parent);
             continue;
@@ -330,7 +348,7 @@ fn main() {
         coverage = new_coverage;
         blocks.push(encode_block(&executed));
     }
-    eprintln!("covered cases: {covered:#?}\nmissing cases: {:?}", coverage.list_missing_cases());
+    eprintln!("covered cases: {covered:#?}\nmissing cases: {:?}", coverage.list_missing_cases(rules_version));
     let genesis: serde_json::Value =
         serde_json::from_slice(&pair.chain.encode_genesis()).expect("the genesis is JSON");
     let final_snapshot = hex::encode(pair.chain.encode_snapshot());
