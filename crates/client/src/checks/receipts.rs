@@ -489,6 +489,7 @@ mod tests {
             include_str!("../../../../docs/execution-vectors-3.json"),
             include_str!("../../../../docs/execution-vectors-4.json"),
             include_str!("../../../../docs/execution-vectors-5.json"),
+            include_str!("../../../../docs/execution-vectors-7.json"),
         ] {
             let mut alteration_count = 0;
             for record in list_records(vectors) {
