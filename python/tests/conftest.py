@@ -60,6 +60,7 @@ def run_cluster(
     *chain_settings: str,
     tuning: Sequence[str] = (),
     gateway_count: int = 0,
+    options: Sequence[str] = (),
 ) -> Iterator[Cluster]:
     """With gateways, the cluster's `addresses` are theirs."""
     with reserve_ports() as base_port:
@@ -67,7 +68,7 @@ def run_cluster(
         arguments += ["--tuning=core_count=2", *(f"--chain={setting}" for setting in chain_settings)]
         arguments += [f"--gateways={gateway_count}", *(f"--tuning={setting}" for setting in tuning)]
         with subprocess.Popen(
-            [PROGRAM, "cluster", "--output=json", *arguments], stdout=subprocess.PIPE
+            [PROGRAM, "cluster", "--output=json", *arguments, *options], stdout=subprocess.PIPE
         ) as process:
             try:
                 assert process.stdout is not None

@@ -51,10 +51,12 @@ async function reservePorts(context: TestContext): Promise<number> {
   throw new Error(`cannot find ${PORT_BLOCK_LENGTH} consecutive free ports`);
 }
 
-/** Starts one validator and two gateways, which stop with the test. */
+/** Starts one validator and two gateways, which stop with the test. `tuning` may also have whole options. */
 export async function startCluster(context: TestContext, ...tuning: string[]) {
   const directory = await mkdtemp(join(tmpdir(), "mesa-typescript-"));
-  const settings = ["core_count=2", "rpc.access=private", ...tuning].map((setting) => `--tuning=${setting}`);
+  const settings = ["core_count=2", "rpc.access=private", ...tuning].map((setting) =>
+    setting.startsWith("--") ? setting : `--tuning=${setting}`,
+  );
   const options = [
     "--validators=1",
     "--gateways=2",
