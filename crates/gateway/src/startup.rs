@@ -15,6 +15,7 @@ use mesa_node::monitoring::run_monitoring;
 use mesa_node::served_check::ServedCheck;
 use mesa_node::store::{
     build_history_store_config, build_store_config, build_store_hooks, open_genesis_snapshot,
+    subscribe_to_auditor,
 };
 use mesa_node::threads::{Supervisor, install_panic_hook, start_worker_pool};
 use mesa_node::{NodeSettings, read_genesis};
@@ -259,7 +260,11 @@ impl Startup<'_> {
             log.get_reader(),
             snapshot,
             sidecar,
-            StoreConfig { history_store, ..build_store_config(settings) },
+            StoreConfig {
+                history_store,
+                auditor: Some(subscribe_to_auditor(&execution.guard)?),
+                ..build_store_config(settings)
+            },
             build_store_hooks(settings, supervisor.clone(), move |reason| freshness.record_halt(reason)),
         )?;
         // An ended chain needs no space for new blocks.

@@ -141,7 +141,7 @@ type Job = Box<dyn FnOnce() + Send>;
 pub(crate) struct Executors {
     primary: Arc<Mutex<Executor>>,
     pub(crate) auditor: Arc<Mutex<Auditor>>,
-    observe_audit: Option<AuditObserver>,
+    audit_observers: Arc<[AuditObserver]>,
     primary_jobs: Sender<Job>,
     auditor_jobs: Sender<Job>,
     /// The primary's jobs, scheduler and hashing. On the global pool they would wait behind signature batches.
@@ -183,7 +183,7 @@ impl Executors {
         Ok(Self {
             primary: Arc::new(Mutex::new(Executor::new(state, base.result))),
             auditor: Arc::new(Mutex::new(auditor)),
-            observe_audit: None,
+            audit_observers: Arc::new([]),
             primary_jobs,
             auditor_jobs,
             _primary_pool: primary_pool,
@@ -210,8 +210,8 @@ impl Executors {
             primary_sender.send(outcome).ok();
         };
         let (audit_sender, audit) = bounded(1);
-        let (auditor, observe_audit, audited_block) =
-            (self.auditor.clone(), self.observe_audit.clone(), block.clone());
+        let (auditor, audit_observers, audited_block) =
+            (self.auditor.clone(), self.audit_observers.clone(), block.clone());
         let run_auditor = move || {
             finalized_id.map(|block_id| auditor.lock().finalize_block(&block_id.0));
             #[cfg(feature = "fault-injection")]
@@ -230,12 +230,14 @@ impl Executors {
                 Ok(Err(error)) => return send_outcome(Err(error.to_string())),
                 Err(error) => return send_outcome(Err(error.to_string())),
             };
-            let observe_result = observe_audit.map(|observe_audit| observe_audit(&auditor, &audited_block));
+            let result_observers = Vec::from_iter(
+                audit_observers.iter().map(|observe_audit| observe_audit(&auditor, &audited_block)),
+            );
             let markets = auditor.get_table_bytes(Table::Markets).to_vec();
             pending.deliver_result(move |result| {
                 let result = result.map(Arc::new).map_err(|violation| violation.to_string());
-                if let (Some(observe_result), Ok(result)) = (observe_result, &result) {
-                    observe_result(result.clone());
+                if let Ok(result) = &result {
+                    result_observers.into_iter().for_each(|observe_result| observe_result(result.clone()));
                 }
                 send_outcome(result.map(|result| Audit { result, markets }))
             });
@@ -283,7 +285,7 @@ impl Executors {
     }
 
     pub(crate) fn set_audit_observer(&mut self, observe_audit: AuditObserver) {
-        self.observe_audit = Some(observe_audit);
+        self.audit_observers = self.audit_observers.iter().cloned().chain([observe_audit]).collect();
     }
 
     pub(crate) fn get_masked_states(&self) -> Arc<MaskedStates> {

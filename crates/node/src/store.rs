@@ -1,13 +1,18 @@
 //! Loads a node's snapshot, and configures its chain store.
 
-use std::path::Path;
+mod auditor;
 
-use anyhow::{anyhow, ensure};
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, anyhow, ensure};
 use mesa_auditor::SnapshotError;
+use mesa_guard::Guard;
 use mesa_served_check::Mismatch;
+use mesa_storage::segments::Manifest;
 use mesa_storage::{
     DataDirectory, GenesisSnapshot, HistoryStoreConfig, PackedSnapshot, SnapshotContent, SnapshotHeader,
-    StorageError, StorageEvent, StoreConfig, StoreHooks, StoredSnapshot,
+    StateAuditor, StorageError, StorageEvent, StoreConfig, StoreHooks, StoredSnapshot,
 };
 use mesa_types::Slot;
 
@@ -22,44 +27,48 @@ const SNAPSHOT_GROUP_SIZE: u64 = 4;
 /// A small network has smaller groups, so that under a third of it writes at any time.
 const MIN_SNAPSHOT_GROUP_COUNT: u64 = 4;
 
-/// Calls `load` with the newest undamaged snapshot, or with the genesis, and with the path of its file.
+/// Calls `load` with the newest undamaged snapshot, or with the genesis, and with the path of its manifest.
 pub fn load_newest_snapshot<T>(
     settings: &NodeSettings<'_>,
     directory: &DataDirectory,
     max_height: u64,
     load: impl Fn(PackedSnapshot, &Path) -> anyhow::Result<T>,
 ) -> anyhow::Result<(T, Option<StoredSnapshot>)> {
-    let mut damaged_count = 0;
-    for stored in directory.list_snapshots()?.into_iter().filter(|stored| stored.header.height <= max_height)
-    {
-        // Damage to one file spoils every diff above it, and each attempt reads the whole state.
-        if damaged_count >= 2 && mesa_storage::is_diff_snapshot(&stored.path) {
-            directory.quarantine_snapshot(stored.header.height)?;
-            continue;
+    // The outer error may be damage. The inner one has another cause, so an older snapshot would not help.
+    let load_manifest = |path: &Path| match PackedSnapshot::read(path).map(|snapshot| load(snapshot, path)) {
+        Ok(Ok(loaded)) => Ok(Ok(loaded)),
+        Ok(Err(error)) => match directory.verify_segments(path, Manifest::verify) {
+            Err(damage) if damage.is_damage() => Err(damage),
+            _ => Ok(Err(error)),
+        },
+        Err(StorageError::Inconsistent { reason }) => {
+            Err(StorageError::Corrupt { path: path.into(), reason })
         }
-        let damage = match PackedSnapshot::read(&stored.path).map(|snapshot| load(snapshot, &stored.path)) {
-            Ok(Ok(loaded)) => return Ok((loaded, Some(stored))),
-            Ok(Err(error)) => match audit_snapshot_file(&stored.path, |_| ()) {
-                Err(damage) if damage.is_damage() => damage,
-                // Nothing shows that the file is the cause, so an older one would not help.
-                _ => return Err(error),
-            },
-            Err(error) if error.is_damage() => error,
-            Err(error) => return Err(error.into()),
-        };
-        damaged_count += 1;
-        tracing::warn!(height = stored.header.height, "withdrawing a damaged snapshot: {damage}");
-        directory.quarantine_snapshot(stored.header.height)?;
+        Err(error) => Err(error),
+    };
+    if let Some((loaded, stored)) =
+        directory.load_newest_snapshot(max_height, Manifest::verify, load_manifest)?
+    {
+        return Ok((loaded?, Some(stored)));
     }
-    let path = settings.genesis_snapshot_file;
-    let snapshot = PackedSnapshot::read(path)?;
+    let (path, expected) =
+        (directory.get_segments().get_manifest_path(0), SnapshotHeader::from_genesis(settings.genesis));
+    if SnapshotHeader::read(&path) == Ok(expected) {
+        match load_manifest(&path) {
+            Err(error) if error.is_damage() => tracing::warn!(%error, "importing the genesis again"),
+            result => return Ok((result??, None)),
+        }
+    }
+    let source_path = settings.genesis_snapshot_file;
+    let header = SnapshotHeader::read(source_path).context("the data directory has no usable snapshot")?;
     ensure!(
-        snapshot.header == SnapshotHeader::from_genesis(settings.genesis),
+        header == expected,
         "{} does not belong to {}",
-        path.display(),
+        source_path.display(),
         settings.genesis_file.display()
     );
-    Ok((load(snapshot, path)?, None))
+    directory.import_snapshot(source_path, None, Manifest::verify)?;
+    Ok((load_manifest(&path)??, None))
 }
 
 /// Opens the genesis snapshot for reads of single records, and has the auditor verify it in the background.
@@ -68,6 +77,11 @@ pub fn open_genesis_snapshot(settings: &NodeSettings<'_>) -> mesa_storage::Resul
     GenesisSnapshot::open(settings.genesis_snapshot_file, &header, |file| {
         mesa_auditor::verify_snapshot(file).map(drop).map_err(|error| error.to_string())
     })
+}
+
+/// Returns the source of a store's snapshots. Call it before `guard` gets its first block.
+pub fn subscribe_to_auditor(guard: &Arc<Guard>) -> anyhow::Result<Arc<dyn StateAuditor>> {
+    Ok(Arc::new(auditor::GuardAuditor::subscribe(guard.clone())?))
 }
 
 /// Derives the snapshot schedule and the retention.
@@ -130,16 +144,18 @@ fn audit_snapshot_file(path: &Path, handle_violation: impl Fn(&SnapshotError)) -
     }
 }
 
-/// `halt` is called if the state that validators voted for breaks an invariant. Any other rejected snapshot shows only
-/// that the store's copy is wrong, which no vote depends on.
+/// `halt` is called if the state that validators voted for breaks an invariant. A rejected snapshot shows only that the store
+/// has written something wrong, which no vote depends on.
 pub fn build_store_hooks(
     settings: &NodeSettings<'_>,
     supervisor: Supervisor,
     halt: impl Fn(String) + Send + Sync + 'static,
 ) -> StoreHooks {
+    let halt = Arc::new(halt);
+    let halt_after_scan = halt.clone();
     let verify_snapshot = move |path: &Path| {
         audit_snapshot_file(path, |error| {
-            halt(format!("the full scan of {} failed: {error}", path.display()))
+            halt_after_scan(format!("the full scan of {} failed: {error}", path.display()))
         })
     };
     let incidents = IncidentLog::new(settings);
@@ -148,7 +164,7 @@ pub fn build_store_hooks(
             tracing::info!(height, ?duration, "snapshot published")
         }
         StorageEvent::SnapshotRejected { height, reason } => {
-            let difference = format!("the full scan at height {height} failed: {reason}");
+            let difference = format!("the verification at height {height} failed: {reason}");
             incidents.record_mismatch(&Mismatch {
                 subject: "a snapshot".into(),
                 difference,
@@ -160,6 +176,12 @@ pub fn build_store_hooks(
         }
         StorageEvent::SnapshotSkipped { height, error } => {
             tracing::warn!(height, %error, "a snapshot is skipped, because the disk lacks the space")
+        }
+        StorageEvent::RotationFailed { height, error } => {
+            tracing::warn!(height, %error, "the segments are not rotated, so the change log grows")
+        }
+        StorageEvent::InvariantViolated { height, reason } => {
+            halt(format!("the full scan at height {height} failed: {reason}"))
         }
         StorageEvent::WrongReceipts { height } => incidents.record_mismatch(&Mismatch {
             subject: "stored receipts".into(),

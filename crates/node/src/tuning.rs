@@ -84,7 +84,7 @@ impl Default for Tuning {
             block_cost_target: 4_000_000,
             snapshot_interval_transactions: 1_000_000,
             snapshot_interval_blocks: 30_000,
-            snapshot_min_interval_s: 30,
+            snapshot_min_interval_s: 3,
 
             history_retention_blocks: None,
             archive_addresses: Vec::new(),

@@ -1,11 +1,11 @@
 //! Drives the log and the store with synthetic transfers, and prints latencies and CPU times.
 //!
-//! `cargo run --release -p mesa-storage --example measure -- DIRECTORY RATE SECONDS [log-only | no-snapshots | growth | markets]`
+//! `cargo run --release -p mesa-storage --example measure -- DIRECTORY RATE SECONDS [log-only | growth | markets]`
 //!
 //! The state has 3M wallets and 20M accounts, and a block follows every 20 ms. `DIRECTORY` must not exist. It
 //! needs 3 GB plus 330 bytes per transaction, and is removed at the end. CPU times need Linux.
 //!
-//! `growth` writes no snapshots and opens 25M accounts during the run. `markets` writes no snapshots, adds 1M holds of one
+//! It has no auditor, and so writes no snapshots. `growth` opens 25M accounts during the run. `markets` adds 1M holds of one
 //! account and a book of 250,000 levels, rewrites 1,280 orders in each of 12 markets per block, and reads pages.
 
 use std::collections::BTreeMap;
@@ -345,7 +345,7 @@ fn measure_scrub(directory: &DataDirectory, log: LogReader, genesis_path: &Path)
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     let [path, rate, seconds, mode @ ..] = arguments.as_slice() else {
-        return Err("expected DIRECTORY RATE SECONDS [log-only | no-snapshots | growth | markets]".into());
+        return Err("expected DIRECTORY RATE SECONDS [log-only | growth | markets]".into());
     };
     let (path, rate, seconds): (_, u64, u64) = (Path::new(path), rate.parse()?, seconds.parse()?);
     std::fs::create_dir(path)?;
@@ -361,9 +361,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         run_writer(&mut log, None, genesis, rate, seconds, 0, 0)?;
         return Ok(std::fs::remove_dir_all(path)?);
     }
-    let snapshot_period_slots =
-        if !mode.is_empty() { u64::MAX / 2 } else { StoreConfig::default().snapshot_period_slots };
-    let config = StoreConfig { snapshot_period_slots, ..StoreConfig::default() };
+    let config = StoreConfig::default();
     let hooks = StoreHooks {
         verify_snapshot: Box::new(|_| Ok(())),
         handle_event: Box::new(|event| println!("{event:.1?}")),
@@ -395,12 +393,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     status.lines().filter(|line| line.starts_with("VmHWM")).for_each(|line| println!("{line}"));
     measure_history(&store, &ids)?;
     store.flush()?;
-    let snapshot_height = directory.list_snapshot_heights()?.first().copied().unwrap_or(0);
     drop((store, log));
     let start = Instant::now();
-    let (log, recovered) = BlockLog::open(&directory, snapshot_height)?;
+    let (log, recovered) = BlockLog::open(&directory, 0)?;
     let record_count = recovered.records.len();
-    println!("log opened in {:.1?}, with {record_count} records above the snapshot", start.elapsed());
+    println!("log opened in {:.1?}, with {record_count} records", start.elapsed());
     measure_scrub(&directory, log.get_reader(), &path.join("genesis.snapshot"))?;
     Ok(std::fs::remove_dir_all(path)?)
 }

@@ -3,20 +3,19 @@
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::SystemTime;
 
 use mesa_types::{ChainId, ValidatorId};
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::background::remove_file_gradually;
 use crate::block_volume::{check_block_volume, link_block_volume};
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{self, Metadata, NamedFile, TEMPORARY_SUFFIX};
+use crate::segments::{Manifest, SegmentDirectory, is_manifest};
 use crate::{FileSystemInfo, Snapshot, SnapshotHeader, SnapshotSidecar, is_diff_snapshot};
 
-const RETAINED_SNAPSHOT_COUNT: usize = 2;
-/// Starts the names of a quarantined snapshot and of its sidecar.
+/// Starts the name of a quarantined snapshot, sidecar or segment.
 const QUARANTINE_PREFIX: &str = "damaged-";
 /// Starts the name of an empty file in the log's directory. A name, unlike content, cannot be zeroed or truncated.
 const OWNER_PREFIX: &str = "owner-";
@@ -57,6 +56,10 @@ pub struct DataDirectory {
     file_system: FileSystemInfo,
     /// Held while snapshots are added or removed.
     snapshot_lock: Arc<Mutex<()>>,
+    /// Only the blocks above this height are kept for a start, although lower snapshots exist.
+    min_replay_height: Arc<AtomicU64>,
+    /// The space for which an import has failed.
+    pub(crate) import_bytes: Arc<AtomicU64>,
     /// Set by [`Self::discard_derived_data`].
     pub(crate) is_rebuilding: Arc<AtomicBool>,
     /// Those of `path`, and of the second volume if there is one.
@@ -123,6 +126,8 @@ impl DataDirectory {
             chain_id,
             file_system,
             snapshot_lock: Arc::default(),
+            min_replay_height: Arc::default(),
+            import_bytes: Arc::default(),
             is_rebuilding: Arc::default(),
             _locks: Arc::new(locks),
         };
@@ -222,6 +227,38 @@ impl DataDirectory {
         self.path.join("snapshots")
     }
 
+    /// Returns the directory of the manifests, segments and batches.
+    pub fn get_segments(&self) -> SegmentDirectory {
+        SegmentDirectory::new(&self.get_snapshots_path())
+    }
+
+    pub(crate) fn lock_snapshots(&self) -> MutexGuard<'_, ()> {
+        self.snapshot_lock.lock()
+    }
+
+    /// Returns the height of the **older snapshot**, above which the blocks are kept for a start, or 0 if there is none.
+    pub fn find_older_snapshot_height(&self) -> Result<u64> {
+        let (heights, min_height) =
+            (self.list_snapshot_heights()?, self.min_replay_height.load(Ordering::Relaxed));
+        Ok(heights.iter().find(|height| **height <= min_height).or(heights.last()).copied().unwrap_or(0))
+    }
+
+    /// Makes the snapshot at `height` the older one. A large state's segments lag by far more blocks than are worth keeping.
+    pub(crate) fn set_min_replay_height(&self, height: u64) {
+        self.min_replay_height.store(height, Ordering::Relaxed);
+    }
+
+    /// Whether a snapshot has a valid header and sidecar.
+    pub fn has_snapshot(&self) -> Result<bool> {
+        let _guard = self.snapshot_lock.lock();
+        for height in self.list_snapshot_heights()? {
+            if crate::salvage::skip_damage(self.read_stored_snapshot(height))?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Returns the path that the snapshot at `height` has once it is published.
     pub fn get_snapshot_path(&self, height: u64) -> PathBuf {
         self.get_snapshots_path().join(format_snapshot_name("", height))
@@ -236,11 +273,7 @@ impl DataDirectory {
 
     /// Returns the heights of the snapshot files, highest first.
     pub fn list_snapshot_heights(&self) -> Result<Vec<u64>> {
-        self.list_heights_with_prefix("")
-    }
-
-    fn list_heights_with_prefix(&self, prefix: &str) -> Result<Vec<u64>> {
-        let parse_height = |name: &String| name.strip_prefix(prefix)?.strip_suffix(".snapshot")?.parse().ok();
+        let parse_height = |name: &String| name.strip_suffix(".snapshot")?.parse().ok();
         Ok(files::list_names(&self.get_snapshots_path())?.iter().rev().filter_map(parse_height).collect())
     }
 
@@ -272,17 +305,17 @@ impl DataDirectory {
         sidecar.check_ancestors(&header).map_err(|reason| StorageError::from_corruption(&path, reason))?;
         // So is an unknown version in a known layout. Any other is that of a later release.
         match SnapshotHeader::read(&path) {
+            _ if is_manifest(&path) => drop(Manifest::read(&path)?),
             Err(error @ StorageError::Version { .. }) if Snapshot::has_known_layout(&path)? => {
                 return Err(StorageError::from_corruption(&path, error));
             }
-            result => result?,
-        };
+            result => _ = result?,
+        }
         self.check_chain_id(&path, header.chain_id)?;
         Ok(StoredSnapshot { path, header, sidecar })
     }
 
-    /// Publishes the verified snapshot at `source`, which must be on this file system, and keeps the last two full ones
-    /// that have a valid sidecar, with the diffs above both.
+    /// Publishes the verified full snapshot at `source`, which must be on this file system. The next start imports it.
     pub fn publish_snapshot(&self, source: &Path, sidecar: SnapshotSidecar) -> Result<StoredSnapshot> {
         let header = SnapshotHeader::read(source)?;
         self.check_chain_id(source, header.chain_id)?;
@@ -291,66 +324,61 @@ impl DataDirectory {
         let _guard = self.snapshot_lock.lock();
         sidecar.write_file(&path.with_extension("sidecar"))?;
         NamedFile::open(source)?.publish_file(&path)?;
-        let mut full_count = 0;
-        for height in self.list_snapshot_heights()? {
-            let is_diff = is_diff_snapshot(&self.get_snapshot_path(height));
-            if full_count == RETAINED_SNAPSHOT_COUNT || (is_diff && full_count > 0) {
-                remove_snapshot(&self.get_snapshot_path(height))?;
-            } else if !is_diff && (height == header.height || self.read_stored_snapshot(height).is_ok()) {
-                full_count += 1;
-            }
-        }
-        // An interrupted removal leaves a sidecar.
-        let lowest_height = self.list_snapshot_heights()?.pop().unwrap_or(0);
-        for name in files::list_names(&self.get_snapshots_path())? {
-            let height = name.strip_suffix(".sidecar").and_then(|stem| stem.parse::<u64>().ok());
-            if height.is_some_and(|height| height < lowest_height) {
-                files::remove_file(&self.get_snapshots_path().join(name))?;
-            }
-        }
-        // The highest quarantined snapshot stays for inspection.
-        let quarantined = self.list_heights_with_prefix(QUARANTINE_PREFIX)?.into_iter().skip(1);
-        for height in quarantined.filter(|height| *height <= header.height) {
-            remove_snapshot(&self.get_quarantine_path(height))?;
-        }
         Ok(StoredSnapshot { path, header, sidecar })
     }
 
-    /// Keeps only the newest full snapshot and its diffs, if the node has loaded or written them: their sidecars are
-    /// valid, and none is above `history_height`. `is_intact` verifies the content of the newest one, given its height.
-    /// Returns whether it has removed a snapshot.
-    pub(crate) fn remove_older_snapshots(
-        &self,
-        history_height: u64,
-        is_intact: impl FnOnce(u64) -> Result<bool>,
-    ) -> Result<bool> {
-        let mut guard = self.snapshot_lock.lock();
-        let heights = self.list_snapshot_heights()?;
-        let is_full = |height: &u64| !is_diff_snapshot(&self.get_snapshot_path(*height));
-        let Some(index) = heights.iter().position(is_full) else { return Ok(false) };
-        let (kept_heights, older_heights) = heights.split_at(index + 1);
-        let quarantined_heights = self.list_heights_with_prefix(QUARANTINE_PREFIX)?.into_iter();
-        let quarantined_paths = quarantined_heights
-            .filter(|height| *height <= heights[0])
-            .map(|height| self.get_quarantine_path(height));
-        let paths = Vec::from_iter(
-            older_heights.iter().map(|height| self.get_snapshot_path(*height)).chain(quarantined_paths),
-        );
-        let is_usable =
-            |height: &u64| *height <= history_height && self.read_stored_snapshot(*height).is_ok();
-        if paths.is_empty() || !kept_heights.iter().all(is_usable) {
-            return Ok(false);
+    /// See [`SegmentDirectory::publish_manifest`].
+    pub fn publish_manifest(&self, manifest: &Manifest, sidecar: &SnapshotSidecar) -> Result<()> {
+        self.check_chain_id(&self.get_snapshot_path(manifest.header.height), manifest.header.chain_id)?;
+        let _guard = self.snapshot_lock.lock();
+        self.get_segments().publish_manifest(manifest, Some(sidecar))
+    }
+
+    /// Returns the paths of the snapshots, the sidecars and the quarantined files below `height`, in a safe order of removal:
+    /// a diff precedes its parent, and a snapshot its sidecar, without which it would look damaged.
+    pub(crate) fn list_snapshot_files_below(&self, height: u64) -> Result<Vec<PathBuf>> {
+        let is_lower = |name: &String| {
+            let original_name = name.strip_prefix(QUARANTINE_PREFIX);
+            let is_selected = original_name.is_some()
+                || [".snapshot", ".sidecar", ".manifest"].iter().any(|suffix| name.ends_with(suffix));
+            let stem = original_name.unwrap_or(name).split(['.', '-']).next().unwrap_or_default();
+            is_selected
+                && stem
+                    .parse()
+                    .ok()
+                    .or((stem == "genesis").then_some(0))
+                    .is_some_and(|other: u64| other < height)
+        };
+        let names = files::list_names(&self.get_snapshots_path())?.into_iter().rev().filter(is_lower);
+        Ok(names.map(|name| self.get_snapshots_path().join(name)).collect())
+    }
+
+    /// Returns the name of the file in `snapshots/` whose damage `error` reports.
+    pub(crate) fn find_damaged_name<'a>(&self, error: &'a StorageError) -> Option<&'a str> {
+        let (StorageError::Corrupt { path, .. } | StorageError::Io { path, .. }) = error else { return None };
+        path.file_name()
+            .filter(|_| error.is_damage() && path.parent() == Some(&self.get_snapshots_path()))?
+            .to_str()
+    }
+
+    /// Withdraws the segment, or the snapshot, that `error` reports as damaged. Returns whether it existed.
+    pub fn quarantine_damaged_file(&self, error: &StorageError) -> Result<bool> {
+        let Some(name) = self.find_damaged_name(error) else { return Ok(false) };
+        match name.split_once('.').unwrap_or_default() {
+            (stem, "snapshot" | "sidecar") => {
+                stem.parse().map_or(Ok(false), |height| self.quarantine_snapshot(height))
+            }
+            (_, "records" | "manifest") => {
+                let (directory, _guard) = (self.get_snapshots_path(), self.snapshot_lock.lock());
+                let result = files::rename_durably(
+                    &directory.join(name),
+                    &directory.join(format!("{QUARANTINE_PREFIX}{name}")),
+                );
+                crate::salvage::skip_damage(result)?
+                    .map_or(Ok(false), |()| self.record_damage_time().map(|()| true))
+            }
+            _ => Ok(false),
         }
-        // The verification can take minutes, during which a snapshot may be published or withdrawn.
-        if !MutexGuard::unlocked(&mut guard, || is_intact(heights[0]))?
-            || self.list_snapshot_heights()? != heights
-        {
-            return Ok(false);
-        }
-        tracing::info!(?older_heights, "removing the older snapshots to free disk space");
-        paths.iter().try_for_each(|path| remove_snapshot(path))?;
-        // Pruning follows, and a snapshot that a power loss restores would lack its blocks.
-        files::sync_directory(&self.get_snapshots_path()).map(|()| true)
     }
 
     /// Withdraws a damaged snapshot with the diffs that depend on it, and returns whether it still existed. A read error
@@ -421,12 +449,6 @@ pub(crate) fn find_sibling_snapshot(path: &Path, height: u64) -> Result<PathBuf>
         return Ok(path.with_file_name(format_snapshot_name(QUARANTINE_PREFIX, height)));
     }
     Ok(published)
-}
-
-/// The sidecar goes last, because a snapshot without one looks damaged after a crash.
-fn remove_snapshot(path: &Path) -> Result<()> {
-    remove_file_gradually(path)?;
-    files::remove_file(&path.with_extension("sidecar"))
 }
 
 #[cfg(test)]

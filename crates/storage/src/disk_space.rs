@@ -2,15 +2,20 @@
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
 
-use crate::background::run_at_low_priority;
 use crate::error::{IoContext, Result, StorageError};
 use crate::file_system::use_file_system;
 use crate::files::{self, NamedFile};
 use crate::history::sealed::verification::StoreVerifier;
 use crate::log::SEGMENT_BYTES;
+use crate::salvage::skip_damage;
+use crate::segments::loading::estimate_import_bytes;
 use crate::workers::Shared;
-use crate::{BlockLog, ChainStore, DataDirectory, is_diff_snapshot};
+use crate::{BlockLog, ChainStore, DataDirectory, SnapshotContent};
+
+/// The most that the snapshots grow by: a second generation of a small state, or the change log of a large one.
+const MAX_ROTATION_BYTES: u64 = 2 << 30;
 
 /// The size and the free space of a file system.
 #[derive(Clone, Copy, Debug)]
@@ -81,18 +86,17 @@ impl DataDirectory {
             || blocks?.is_below_reserve(min_free_disk_bytes, 0))
     }
 
-    /// Whether the blocks' file system or a limit refuses the space of a log segment, and of one more snapshot if those
-    /// are on it too.
+    /// Whether the blocks' file system or a limit refuses the space of a log segment, and of one more rotation if the
+    /// snapshots are on it too.
     pub fn is_nearly_full(&self) -> Result<bool> {
         let [snapshot_device, block_device] = self.list_volume_paths().map(|path| {
             use_file_system(&path, |system| system.get_status(&path))
                 .map(|status| status.identity.0)
                 .add_context("stat", &path)
         });
-        let mut paths =
-            self.list_snapshot_heights()?.into_iter().map(|height| self.get_snapshot_path(height));
-        let path = paths.find(|path| !is_diff_snapshot(path)).unwrap_or(self.get_snapshot_path(0));
-        let snapshot_bytes = files::find_length(&path)?.unwrap_or(0);
+        let height = self.list_snapshot_heights()?.first().copied().unwrap_or(0);
+        let content = skip_damage(SnapshotContent::open(&self.get_segments().get_manifest_path(height)))?;
+        let snapshot_bytes = content.map_or(0, |content| content.get_length() / 2).min(MAX_ROTATION_BYTES);
         let byte_count = SEGMENT_BYTES + if snapshot_device? == block_device? { snapshot_bytes } else { 0 };
         Ok(probe_allocation(&self.get_history_path(), byte_count).is_err_and(|error| {
             error.is_out_of_space() || matches!(error, StorageError::Io { kind: ErrorKind::FileTooLarge, .. })
@@ -106,7 +110,11 @@ impl DataDirectory {
 
     /// Like [`Self::find_shortage`], for a start that writes `replay_bytes` again.
     fn find_shortage_for(&self, replay_bytes: u64) -> Result<Option<StorageError>> {
-        for (path, written_bytes) in self.list_volume_paths().into_iter().zip([0, replay_bytes]) {
+        for (path, written_bytes) in self
+            .list_volume_paths()
+            .into_iter()
+            .zip([self.import_bytes.load(Ordering::Relaxed), replay_bytes])
+        {
             let byte_count = written_bytes + (DiskSpace::measure(&path)?.size_bytes / 64).min(64 << 20);
             if let Some(shortage) =
                 probe_allocation(&path, byte_count).err().filter(StorageError::is_out_of_space)
@@ -119,21 +127,6 @@ impl DataDirectory {
 }
 
 impl Shared {
-    /// Removes the older snapshots once it has verified the newest, and withdraws that if it is damaged. Returns whether it
-    /// removed one.
-    pub(crate) fn remove_older_snapshots(&self) -> Result<bool> {
-        self.directory.remove_older_snapshots(self.get_history_height(), |height| {
-            let path = self.directory.get_snapshot_path(height);
-            let verdict = run_at_low_priority("storage-verify", || (self.hooks.verify_snapshot)(&path));
-            let Err(error) = verdict.add_context("verify", &path).flatten() else { return Ok(true) };
-            tracing::warn!(height, %error, "the older snapshots stay, because the newest one fails its verification");
-            if error.is_damage() && self.directory.quarantine_snapshot(height)? {
-                self.request_snapshot_after_damage();
-            }
-            Ok(false)
-        })
-    }
-
     /// Removes the older snapshots if the disk lacks `byte_count` above its reserve. Returns whether it removed one.
     fn restore_reserve(&self, byte_count: u64) -> Result<bool> {
         Ok(self.directory.is_below_reserve(self.history.config.min_free_disk_bytes, byte_count)?
@@ -177,8 +170,9 @@ impl ChainStore {
         space.is_below_reserve(self.shared.history.config.min_free_disk_bytes, 0)
     }
 
-    /// Frees space for the download of a snapshot of `byte_count`, and fails if that still does not fit.
+    /// Frees space for the download and the import of a full snapshot of `byte_count`, and fails if they still do not fit.
     pub fn reserve_download_space(&self, byte_count: u64) -> Result<()> {
+        let byte_count = byte_count.saturating_add(estimate_import_bytes(byte_count));
         self.shared.reserve_snapshot_space(byte_count)?.map_or(Ok(()), Err)
     }
 

@@ -72,6 +72,19 @@ impl StorageError {
         matches!(self, Self::Io { kind: io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded, .. })
     }
 
+    /// Whether something could not be read, for its damage or for a lack of memory, threads or descriptors. No write is then
+    /// in doubt.
+    pub(crate) fn is_read_failure(&self) -> bool {
+        match self {
+            // A new file cannot be created.
+            Self::Io { operation: "open", path, .. } => {
+                !path.to_string_lossy().ends_with(mesa_files::TEMPORARY_SUFFIX)
+            }
+            Self::Io { operation, .. } => ["read", "verify"].contains(operation) || self.is_damage(),
+            _ => self.is_damage(),
+        }
+    }
+
     /// Whether stored data is damaged or missing, as opposed to the device refusing an operation.
     pub fn is_damage(&self) -> bool {
         matches!(self, Self::Corrupt { .. } | Self::Io { kind: io::ErrorKind::NotFound, .. })

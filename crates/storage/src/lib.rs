@@ -35,7 +35,9 @@ mod workers;
 
 pub use block_volume::check_block_volume;
 pub use checkpoints::{CHECKPOINT_INTERVAL, Checkpoints, SHARED_CHECKPOINT_INTERVAL};
-pub use config::{SnapshotVerifier, StorageEvent, StoreConfig, StoreHooks};
+#[cfg(feature = "fault-injection")]
+pub use config::SnapshotBug;
+pub use config::{SnapshotVerifier, StateAuditor, StorageEvent, StoreConfig, StoreHooks};
 pub use direct_io::DirectReader;
 pub use directory::{DataDirectory, DirectoryOwner, StoredSnapshot};
 pub use disk_space::DiskSpace;

@@ -28,6 +28,7 @@ impl SteppedStore {
         config: StoreConfig,
         hooks: StoreHooks,
     ) -> Result<Self> {
+        let config = StoreConfig { snapshot_bytes_per_second: u64::MAX, ..config };
         let (store, queues) =
             ChainStore::start_block_threads(directory, log, snapshot, sidecar, config, hooks)?;
         Ok(Self { queues, store, verifier_state: VerifierState::default() })
@@ -40,10 +41,18 @@ impl SteppedStore {
         self.store.shared.stop.check_signal()
     }
 
-    /// Writes, verifies and publishes the snapshot that has started, if there is one.
+    /// Writes, verifies and publishes the snapshot that has started, if there is one. It then repairs or rotates the segments.
     pub fn finish_snapshot(&self) -> Result<()> {
-        let BackgroundQueues { captures, history, .. } = &self.queues;
-        self.store.shared.run_snapshot_thread(captures.try_recv(), history.clone(), 1, u64::MAX)
+        self.publish_snapshot()?;
+        self.store.shared.maintain_segments()
+    }
+
+    /// Like [`Self::finish_snapshot`], but it leaves the segments as they are.
+    pub fn publish_snapshot(&self) -> Result<()> {
+        match (self.queues.batches.try_recv(), &mut *self.queues.publisher.lock()) {
+            (Ok(request), Some(publisher)) => publisher.process_request(&self.store.shared, request),
+            _ => Ok(()),
+        }
     }
 
     /// Prunes, merges and rebuilds runs and compacts the log, if the store has requested that.

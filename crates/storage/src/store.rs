@@ -21,15 +21,19 @@ use crate::history::scrub::Scrub;
 use crate::history::sealed::HistoryStore;
 use crate::history::sealed::merge::IndexMerger;
 use crate::history::sealed::verification::StoreVerifier;
-use crate::snapshot::capture::SnapshotCapture;
+use crate::salvage::skip_damage;
+use crate::segments::Manifest;
+use crate::segments::publication::{BatchCollector, BatchRequest, Publisher};
+use crate::segments::recorder::Recorder;
+use crate::segments::rotation::Rotation;
 use crate::snapshot::schedule::SnapshotSchedule;
 use crate::state::BaseState;
 use crate::state::change_index::{ChangeIndex, ChangeIndexes};
 use crate::time_descents::TimeDescents;
 use crate::workers::{Shared, Task};
 use crate::{
-    ChainPosition, DataDirectory, LogReader, PackedSnapshot, ReadLevel, SnapshotSidecar, StateView,
-    StoreConfig, StoreHooks,
+    ChainPosition, DataDirectory, LogReader, PackedSnapshot, ReadLevel, SnapshotHeader, SnapshotSidecar,
+    StateView, StoreConfig, StoreHooks,
 };
 
 /// `finalize_block` blocks while a background thread is this many blocks behind.
@@ -40,10 +44,12 @@ struct Queues {
     history: Sender<Task>,
 }
 
-/// The inputs of the snapshot thread and the maintenance thread.
+/// The inputs of the snapshot, rotation and maintenance threads.
 pub(crate) struct BackgroundQueues {
-    pub captures: Receiver<SnapshotCapture>,
-    pub history: Sender<Task>,
+    pub batches: Receiver<BatchRequest>,
+    /// `None` without an auditor.
+    pub publisher: Mutex<Option<Publisher>>,
+    pub rotation_requests: Receiver<()>,
     pub maintenance_requests: Receiver<()>,
 }
 
@@ -67,13 +73,16 @@ impl IdleStore {
     /// Starts the remaining threads.
     pub fn start_threads(self) -> Result<Arc<ChainStore>> {
         let store = self.store;
-        let BackgroundQueues { captures, history, maintenance_requests } = self.queues;
-        let config = &store.shared.history.config;
-        let (first_height, write_rate) =
-            (store.shared.get_history_height() + 1, config.snapshot_bytes_per_second);
-        store.spawn_thread("storage-copy", move |shared| {
-            shared.run_snapshot_thread(captures, history, first_height, write_rate)
-        })?;
+        let BackgroundQueues { batches, publisher, rotation_requests, maintenance_requests } = self.queues;
+        let (config, height) = (&store.shared.history.config, store.shared.get_history_height());
+        if let Some(mut publisher) = publisher.into_inner() {
+            store.spawn_thread("storage-publish", move |shared| {
+                batches.iter().try_for_each(|request| publisher.process_request(shared, request))
+            })?;
+            store.spawn_thread("storage-rotate", move |shared| {
+                shared.run_rotation_thread(rotation_requests, height)
+            })?;
+        }
         store.spawn_thread("storage-prune", move |shared| {
             shared.run_maintenance_thread(maintenance_requests)
         })?;
@@ -165,14 +174,20 @@ impl ChainStore {
         let (maintenance_sender, maintenance_requests) = bounded(1);
         let (state, state_queue) = bounded(QUEUE_BLOCKS);
         let (history, history_queue) = bounded(QUEUE_BLOCKS);
-        let (capture_sender, captures) = bounded(1);
+        let ((batch_sender, batches), (rotation_sender, rotation_requests)) = (bounded(1), bounded(1));
+        let manifest = config.auditor.as_ref().map(|_| read_base_manifest(directory, &header)).transpose()?;
+        if manifest.as_ref().is_some_and(|manifest| !config.is_duplicated(manifest)) {
+            let lower_height =
+                directory.list_snapshot_heights()?.into_iter().find(|height| *height < header.height);
+            directory.set_min_replay_height(lower_height.unwrap_or(0));
+        }
         let changes = ChangeIndexes {
             wallets: ChangeIndex::new(tables.wallets.get_length(), header.height),
             accounts: ChangeIndex::new(tables.accounts.get_length(), header.height),
         };
         // The caller has just verified the snapshot that remains.
         if directory.is_below_reserve(config.min_free_disk_bytes, 0)? {
-            directory.remove_older_snapshots(header.height, |_| Ok(true))?;
+            skip_damage(directory.remove_older_generation(header.height, |_| Ok(())))?;
         }
         let mut stored_history = History::open(directory, log.clone(), &config, maintenance_sender)?;
         stored_history.checkpoints.base = Some((header.height, header.get_result().compute_hash()));
@@ -201,6 +216,7 @@ impl ChainStore {
             })),
             history_height: header.height.into(),
             older_snapshot_height: header.height.into(),
+            rotation: Rotation::new(manifest.clone(), rotation_sender),
             is_snapshot_running: false.into(),
             is_snapshot_requested: false.into(),
         };
@@ -209,9 +225,16 @@ impl ChainStore {
             queues: Mutex::new(Some(Queues { state, history: history.clone() })),
             threads: Mutex::default(),
         };
-        let schedule = SnapshotSchedule::new(&config, header.slot, sidecar);
+        let collector = BatchCollector {
+            recorder: manifest
+                .as_deref()
+                .cloned()
+                .map(|manifest| Recorder { manifest, changes: Default::default() }),
+            schedule: SnapshotSchedule::new(&config, header.slot, sidecar),
+            requests: batch_sender,
+        };
         store.spawn_thread("storage-state", move |shared| {
-            shared.run_state_thread(state_queue, schedule, capture_sender);
+            shared.run_state_thread(state_queue, collector);
             Ok(())
         })?;
         store.spawn_thread("storage-history", move |shared| {
@@ -219,7 +242,8 @@ impl ChainStore {
             Ok(())
         })?;
         store.shared.history.request_maintenance();
-        Ok((store, BackgroundQueues { captures, history, maintenance_requests }))
+        let publisher = manifest.map(|manifest| Publisher::new(manifest, history)).into();
+        Ok((store, BackgroundQueues { batches, publisher, rotation_requests, maintenance_requests }))
     }
 
     fn spawn_thread(
@@ -242,11 +266,23 @@ impl ChainStore {
         entries.filter_map(|entry| entry.finality.get()).next().cloned()
     }
 
+    /// Repairs the segments, or rotates them if that is due, in this call instead of in the background.
+    pub fn maintain_segments(&self) -> Result<()> {
+        self.shared.maintain_segments()
+    }
+
+    /// Hands the segments over to a state sync. Once this returns, the store publishes no snapshot, and replaces or removes no
+    /// segment or batch.
+    pub fn stop_snapshots(&self) {
+        self.shared.rotation.stop_rotations();
+    }
+
     /// Stops and joins the background threads. Unfinished work is discarded, as in a crash.
     pub fn close(&self) {
         self.shared.stop.raise_signal(StorageError::Closed);
         self.queues.lock().take();
         self.shared.history.request_maintenance();
+        self.shared.rotation.wake_thread();
         for thread in self.threads.lock().drain(..) {
             let _ = thread.join();
         }
@@ -266,6 +302,15 @@ impl ChainStore {
     pub fn get_recent_block(&self, height: u64) -> Option<Arc<ExecutedBlock>> {
         Some(self.shared.chain.lock().get_entry(height)?.executed.clone())
     }
+}
+
+fn read_base_manifest(directory: &DataDirectory, header: &SnapshotHeader) -> Result<Arc<Manifest>> {
+    let path = directory.get_segments().get_manifest_path(header.height);
+    let manifest = Manifest::read(&path)?;
+    if manifest.header != *header {
+        return Err(StorageError::from_corruption(&path, "its header is not that of the loaded state"));
+    }
+    Ok(manifest.into())
 }
 
 impl Drop for ChainStore {

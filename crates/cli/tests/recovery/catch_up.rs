@@ -5,7 +5,6 @@ use std::process::Command;
 use mesa_client::Connection;
 use mesa_client::api::methods::{GetBalance, GetRawBlocks, GetTransaction};
 use mesa_client::api::{ErrorCode, ReadOptions};
-use mesa_storage::Snapshot;
 use mesa_testnet::{ChainParameters, LocalCluster, TestNetwork};
 use mesa_types::Hash;
 use mesa_validator::{Config, Tuning};
@@ -196,13 +195,7 @@ fn a_start_without_address_space_keeps_the_snapshots() {
     let snapshots_path = cluster.get_config(0).data_directory.join("snapshots");
     cluster.wait_until_status(0, |_| list_files(&snapshots_path, "snapshot").len() >= 2).unwrap();
     cluster.kill_all().unwrap();
-    // The verifier reserves address space for this many seats, so it fails before it can judge the file.
     let expected = list_files(&snapshots_path, "snapshot");
-    for path in &expected {
-        let mut snapshot = Snapshot::read(path).unwrap();
-        snapshot.tables.markets[0].seats.resize(6000, Default::default());
-        snapshot.write(path).unwrap();
-    }
     let mut command = Command::new("sh");
     command.args(["-c", r#"ulimit -v 8000000 && exec "$0" validator --config "$1""#, PROGRAM]);
     let output = command.arg(cluster.get_directory().get_config_path(0)).output().unwrap();

@@ -299,16 +299,22 @@ fn a_wrong_store_on_every_validator_serves_no_wrong_balance_and_halts_nothing() 
         connection.read(&GetBalance { account: BOB_USD }, ReadOptions::CONFIRMED).await
     });
     assert_eq!(answer.unwrap_err().get_code(), Some(mesa_client::api::ErrorCode::InternalError));
-    (0..VALIDATOR_COUNT).for_each(|index| network.wait_for_log_line(index, "a snapshot: the full scan"));
     network.confirm_payments(0);
-    network.wait_for_blocks(0, 1);
+    let (height, path) = (network.get_last_payment_height(), network.get_data_path(0).join("snapshots"));
+    let is_above_payments = |path: &std::path::PathBuf| {
+        mesa_storage::SnapshotHeader::read(path).is_ok_and(|header| header.height > height)
+    };
+    network
+        .cluster
+        .wait_until_status(0, |_| list_files(&path, "snapshot").iter().any(is_above_payments))
+        .unwrap();
 
-    // The fault ends with its process, so the restart repairs the store.
+    // The fault ends with its process, and no snapshot derives from the store, so the restart repairs that.
     network.cluster.kill_validator(0).unwrap();
     network.cluster.restart_validator(0).unwrap();
     network.assert_has_payments(0);
     network.wait_for_log_line(0, "rebuilding the chain store");
-    assert!(list_files(&incident_directory, "json").len() >= 2);
+    assert!(!list_files(&incident_directory, "json").is_empty());
 }
 
 #[test]

@@ -55,8 +55,15 @@ impl Volume {
         match result {
             Err(error) if error.is_damage() => {
                 let known_range = self.damaged_heights.lock().find_range(height);
-                if self.mark_damaged(height) && self.context.probe_height.lock().replace(height).is_none() {
-                    tracing::warn!(height, %error, "a read found damaged history");
+                if self.mark_damaged(height) {
+                    // The probe ascends, so it must start at the lowest damage that reads have found.
+                    match &mut *self.context.probe_height.lock() {
+                        Some(probe_height) => *probe_height = height.min(*probe_height),
+                        probe_height => {
+                            *probe_height = Some(height);
+                            tracing::warn!(height, %error, "a read found damaged history");
+                        }
+                    }
                 }
                 Err(describe_gap(&known_range.unwrap_or(height..height + 1)))
             }

@@ -440,8 +440,7 @@ impl History {
     /// Returns whether it did. A failure only costs space, so it does not stop the store.
     pub fn compact_log(&self, next_sequence: &mut u64, stop: &StopSignal) -> Result<bool> {
         let Context { directory, log, .. } = &*self.context;
-        let result = directory.list_snapshot_heights().and_then(|mut heights| {
-            let height = heights.pop().unwrap_or(0);
+        let result = directory.find_older_snapshot_height().and_then(|height| {
             log.compact_next_segment(next_sequence, height, self.config.min_compaction_bytes, stop)
         });
         stop.check_signal()?;

@@ -29,7 +29,7 @@ impl History {
     /// Returns the lowest height that the retention, the older snapshot or a lagging history store keeps. A restart from that
     /// snapshot needs the blocks above it, and so does a peer that installs it.
     fn find_first_kept_height(&self, finalized_height: u64) -> Result<u64> {
-        let snapshot_height = self.context.directory.list_snapshot_heights()?.pop().unwrap_or(0);
+        let snapshot_height = self.context.directory.find_older_snapshot_height()?;
         self.keep_unserved_blocks(self.get_first_retained_height(finalized_height).min(snapshot_height + 1))
     }
 
@@ -46,7 +46,7 @@ impl History {
         let first_stored_height = self.volumes.read().first().map_or(1, |volume| volume.get_heights().start);
         let first_unarchived_height = self.find_first_unarchived_height(&self.retention.round.lock());
         let first_kept_height = self.find_first_kept_height(finalized_height)?.min(first_unarchived_height);
-        let has_snapshot = !self.context.directory.list_snapshots()?.is_empty();
+        let has_snapshot = self.context.directory.has_snapshot()?;
         Ok(if has_snapshot { first_stored_height.min(first_kept_height) - 1 } else { 0 })
     }
 
@@ -152,7 +152,7 @@ impl History {
         let log_height = first_stored_height.max(plan.end_height).min(first_kept_height) - 1;
         // Validating the sidecars hashes thousands of headers, so it precedes only a deletion.
         if (plan.end_height == 0 && log.list_expired_segments(log_height)?.is_empty())
-            || directory.list_snapshots()?.is_empty()
+            || !directory.has_snapshot()?
         {
             return Ok(());
         }

@@ -11,8 +11,8 @@ use super::damage::ALL_HEIGHTS;
 use super::height_set::intersect_ranges;
 use super::run::Cursor;
 use super::volume::Volume;
-use crate::background::run_at_low_priority;
-use crate::error::{IoContext, Result, StorageError};
+use crate::error::{Result, StorageError};
+use crate::segments::is_manifest;
 use crate::workers::Shared;
 use crate::{Snapshot, StorageEvent};
 
@@ -70,8 +70,8 @@ pub(crate) struct Scrub<'a> {
     /// The time by which the rate limit allows the bytes that were read.
     next_read_time: Instant,
     schedule: PassSchedule,
-    /// The snapshots that existed at the end of the preceding pass.
-    snapshot_heights: Vec<u64>,
+    /// The height of the newest snapshot at the end of the preceding pass.
+    snapshot_height: Option<u64>,
 }
 
 impl<'a> Scrub<'a> {
@@ -86,7 +86,7 @@ impl<'a> Scrub<'a> {
             next_save_time: now + PROGRESS_SAVE_INTERVAL,
             next_read_time: now,
             schedule: PassSchedule::new(history),
-            snapshot_heights: Vec::new(),
+            snapshot_height: None,
         }
     }
 
@@ -235,52 +235,37 @@ impl<'a> Scrub<'a> {
         Ok(())
     }
 
-    /// Withdraws damaged snapshots. Under load they are replaced faster than the passes follow each other, so the
+    /// Withdraws damaged snapshots and segments. Under load those are replaced faster than the passes follow each other, so the
     /// content of one is verified only once it has outlived a pass.
     fn verify_snapshots(&mut self) -> Result<()> {
-        let directory = &self.shared.directory;
-        let heights = directory.list_snapshot_heights()?;
-        let mut has_intact_diff = false;
+        let (shared, heights) = (self.shared, self.shared.directory.list_snapshot_heights()?);
+        let verify_snapshot = |height| {
+            let stored = shared.directory.read_stored_snapshot(height)?;
+            if is_manifest(&stored.path) { Ok(()) } else { Snapshot::check_length(&stored.path).map(drop) }
+        };
+        let mut results = Vec::new();
         for &height in &heights {
-            let stored = directory.read_stored_snapshot(height);
-            // The diffs above it need only its content, and may be the only usable snapshots.
-            if has_intact_diff
-                && let Err(error) = &stored
-                && error.is_damage()
-            {
-                tracing::warn!(height, %error, "a snapshot's sidecar is damaged; a new snapshot will be written");
-                self.shared.request_snapshot_after_damage();
-                has_intact_diff = crate::is_diff_snapshot(&directory.get_snapshot_path(height));
-                continue;
-            }
-            let result = stored.and_then(|stored| {
-                let byte_count = Snapshot::check_length(&stored.path)?;
-                // The newest diff depends on the others.
-                let is_covered = height != heights[0] && crate::is_diff_snapshot(&stored.path);
-                if self.snapshot_heights.contains(&height) && !is_covered {
-                    let verify = || (self.shared.hooks.verify_snapshot)(&stored.path);
-                    run_at_low_priority("storage-verify", verify).add_context("verify", &stored.path)??;
-                    self.count_bytes(byte_count, true)?;
-                }
-                Ok(())
-            });
-            has_intact_diff = result.is_ok() && crate::is_diff_snapshot(&directory.get_snapshot_path(height));
-            match result {
-                Err(error) if error.is_damage() && directory.quarantine_snapshot(height)? => {
+            match verify_snapshot(height) {
+                Err(error) if error.is_damage() && shared.directory.quarantine_snapshot(height)? => {
                     tracing::warn!(height, %error, "the scrub withdrew a damaged snapshot; a new one will be written");
-                    self.shared.request_snapshot_after_damage();
+                    shared.request_snapshot_after_damage();
                 }
-                // A newer snapshot replaced it meanwhile.
-                Err(error) if error.is_damage() => {}
-                // The pass must end, or the history would not be verified again.
-                Err(error @ StorageError::Io { .. }) => {
-                    tracing::warn!(height, %error, "the scrub cannot verify a snapshot")
-                }
-                result => result?,
+                result => results.push(result),
             }
         }
-        self.snapshot_heights = heights;
-        Ok(())
+        if let Some(max_height) = self.snapshot_height.replace(heights.first().copied().unwrap_or(0)) {
+            results.push(shared.scrub_segments(max_height, |byte_count| self.count_bytes(byte_count, true)));
+        }
+        results.into_iter().try_for_each(|result| match result {
+            // A rotation has removed the file meanwhile.
+            Err(error) if error.is_damage() => Ok(()),
+            // The pass must end, or the history would not be verified again.
+            Err(error @ StorageError::Io { .. }) => {
+                tracing::warn!(%error, "the scrub cannot verify a snapshot");
+                Ok(())
+            }
+            result => result,
+        })
     }
 
     fn count_bytes(&mut self, byte_count: u64, is_paced: bool) -> Result<()> {

@@ -44,7 +44,7 @@ impl Batch {
         Ok(Self { file, index })
     }
 
-    fn append_changes(&self, segment: SegmentId, changes: &mut Vec<u8>) -> Result<()> {
+    pub fn append_changes(&self, segment: SegmentId, changes: &mut Vec<u8>) -> Result<()> {
         let Ok(position) = self.index.blobs.binary_search_by_key(&segment, |entry| entry.0) else {
             return Ok(());
         };

@@ -28,6 +28,13 @@ impl StoredFiles {
         self.segments.range((segment, 0)..=(segment, max_height)).next_back().map(|entry| entry.1)
     }
 
+    /// Returns the paths of the segment files and batches that a state with a file of each segment at `height` does not need.
+    pub fn list_paths_below(&self, directory: &SegmentDirectory, height: u64) -> Vec<PathBuf> {
+        let segments = self.segments.iter().filter(|entry| entry.1 < height);
+        let paths = segments.map(|(segment, height)| directory.get_segment_path(*segment, *height));
+        paths.chain(self.batches.range(..=height).map(|height| directory.get_batch_path(*height))).collect()
+    }
+
     /// Returns the number of segment files at each height that has one.
     pub fn count_segments_by_height(&self) -> BTreeMap<u64, usize> {
         let mut counts = BTreeMap::new();

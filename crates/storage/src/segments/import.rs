@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 
 use super::directory::{Pacing, TemporaryFile};
 use super::manifest::{SUBTREE_PAGES, SUBTREE_RECORDS};
+use super::segment::hash_pages;
 use super::{Manifest, PAGE_RECORDS, Page, SegmentDirectory, SegmentReader, TableSummary};
 use crate::background::StopSignal;
 use crate::error::{Result, StorageError};
@@ -62,6 +63,38 @@ fn read_layout(content: &SnapshotContent) -> Result<(Manifest, FxHashMap<u32, u6
     Ok((manifest, offsets))
 }
 
+fn read_content_page(
+    content: &SnapshotContent,
+    offsets: &FxHashMap<u32, u64>,
+    page: Page,
+    records: &mut [u8],
+) -> Result<()> {
+    let offset = u64::from(page.index * PAGE_RECORDS) * page.get_record_size() as u64;
+    content.read_into(records, offsets[&page.table] + offset)
+}
+
+impl Manifest {
+    /// Has the auditor hash `content`, and writes nothing.
+    pub(super) fn from_snapshot(content: &SnapshotContent) -> Result<Self> {
+        let (mut manifest, offsets) = read_layout(content)?;
+        for segment in manifest.list_segments() {
+            let read_page = |page, records: &mut [u8]| read_content_page(content, &offsets, page, records);
+            manifest.set_roots(hash_pages(&manifest.list_pages(segment), read_page)?);
+        }
+        Ok(manifest)
+    }
+
+    /// Each root follows the first page of its subtree.
+    fn set_roots(&mut self, roots: impl IntoIterator<Item = (Page, Hash)>) {
+        for (page, root) in roots {
+            let table = self.tables.get_mut(&page.table).expect("the page is from the manifest");
+            let index = (page.index / SUBTREE_PAGES) as usize;
+            table.content.resize(table.content.len().max((index + 1) * size_of::<Hash>()), 0);
+            bytemuck::cast_slice_mut(&mut table.content)[index] = root;
+        }
+    }
+}
+
 impl SegmentDirectory {
     /// Writes `content` as segments with [`Self::write_state`]. Its own file may have the manifest's path.
     pub fn import_snapshot(
@@ -71,10 +104,7 @@ impl SegmentDirectory {
         verify_manifest: impl FnOnce(&Manifest) -> Result<(), String>,
     ) -> Result<Manifest> {
         let (layout, offsets) = read_layout(content)?;
-        let read_page = |page: Page, records: &mut [u8]| {
-            let offset = u64::from(page.index * PAGE_RECORDS) * page.get_record_size() as u64;
-            content.read_into(records, offsets[&page.table] + offset)
-        };
+        let read_page = |page, records: &mut [u8]| read_content_page(content, &offsets, page, records);
         self.write_state(layout, content.get_path(), read_page, sidecar, verify_manifest)
     }
 
@@ -95,7 +125,8 @@ impl SegmentDirectory {
                 (self.get_segment_path(segment, manifest.header.height), manifest.list_pages(segment));
             let file =
                 Self::write_temporary_segment(&path, &pages, &read_page, Pacing::without_limit(&stop))?;
-            let roots = SegmentReader::open(&file.path)?.hash_pages(&pages, |_, _| Ok(()))?;
+            let reader = SegmentReader::open(&file.path)?;
+            let roots = hash_pages(&pages, |page, records| reader.read_page(page, records))?;
             Ok((file, roots))
         };
         let (files, roots): (Vec<TemporaryFile>, Vec<_>) = match manifest.get_content_length() {
@@ -104,12 +135,7 @@ impl SegmentDirectory {
             }
             _ => manifest.list_segments().into_par_iter().map(write_segment).collect::<Result<_>>()?,
         };
-        for (page, root) in roots.into_iter().flatten() {
-            let table = manifest.tables.get_mut(&page.table).expect("the page is from the manifest");
-            let index = (page.index / SUBTREE_PAGES) as usize;
-            table.content.resize(table.content.len().max((index + 1) * size_of::<Hash>()), 0);
-            bytemuck::cast_slice_mut(&mut table.content)[index] = root;
-        }
+        manifest.set_roots(roots.into_iter().flatten());
         verify_manifest(&manifest).map_err(|reason| StorageError::from_corruption(source_path, reason))?;
         files.into_iter().try_for_each(TemporaryFile::publish_file)?;
         self.publish_manifest(&manifest, sidecar).map(|()| manifest)

@@ -8,19 +8,27 @@ mod blobs;
 pub(crate) mod content;
 mod directory;
 mod import;
+pub(crate) mod loading;
 mod manifest;
+#[cfg(feature = "fault-injection")]
+mod model;
 mod packing;
-#[expect(dead_code, reason = "the rotation follows")]
+pub(crate) mod publication;
+pub(crate) mod recorder;
 mod removal;
-#[expect(dead_code, reason = "the scrub follows")]
+mod repair;
+pub(crate) mod rotation;
+mod scan;
 mod segment;
 #[cfg(test)]
 mod tests;
-#[expect(dead_code, reason = "the recorder follows")]
 mod words;
 
 pub use batch::ChangeLog;
 pub use directory::{SegmentDirectory, StoredFiles};
+pub use loading::ManifestVerifier;
 pub(crate) use manifest::MANIFEST_MAGIC;
 pub use manifest::{Manifest, PAGE_RECORDS, Page, SegmentId, TableSummary, is_manifest};
+#[cfg(feature = "fault-injection")]
+pub use model::{ModelAuditor, ModelStates};
 pub use segment::SegmentReader;

@@ -44,6 +44,26 @@ pub(super) fn write_pages(
     writer.write_index(&index)
 }
 
+/// Has the auditor hash `pages`. Returns the first page and the root of each subtree.
+pub(super) fn hash_pages(
+    pages: &[Page],
+    mut read_page: impl FnMut(Page, &mut [u8]) -> Result<()>,
+) -> Result<Vec<(Page, Hash)>> {
+    let (mut records, mut roots) = (Vec::new(), Vec::new());
+    let get_subtree = |page: &Page| (page.table, page.index / SUBTREE_PAGES);
+    for pages in pages.chunk_by(|first, second| get_subtree(first) == get_subtree(second)) {
+        let mut nodes = Vec::new();
+        for &page in pages {
+            records.resize(page.get_byte_count(), 0);
+            read_page(page, &mut records)?;
+            nodes.extend(compute_subtree_root(page.get_record_size(), &records, PAGE_LEVEL_COUNT));
+        }
+        let root = compute_subtree_root(size_of::<Hash>(), &nodes, SUBTREE_LEVEL_COUNT - PAGE_LEVEL_COUNT);
+        roots.push((pages[0], Hash(root)));
+    }
+    Ok(roots)
+}
+
 /// A segment's file under later changes. Every byte of both may come from a peer.
 pub struct SegmentReader {
     /// The path that errors name.
@@ -77,6 +97,11 @@ impl SegmentReader {
     /// Returns a segment whose records are zeros.
     pub fn create_empty() -> Self {
         Self::new(Path::new("a new segment"), None).expect("no file is read")
+    }
+
+    /// Returns the path of the file, if no change follows it.
+    pub(super) fn find_sole_path(&self) -> Option<&Path> {
+        self.file.as_ref().filter(|_| self.changes.is_empty()).map(|file| &*file.path)
     }
 
     fn describe_malformed_changes(&self) -> StorageError {
@@ -128,38 +153,17 @@ impl SegmentReader {
         Ok(bytes)
     }
 
-    /// Has the auditor hash `pages`, which it also passes to `visit_page`. Returns each subtree's first page and root.
-    pub(super) fn hash_pages(
-        &self,
-        pages: &[Page],
-        mut visit_page: impl FnMut(Page, &[u8]) -> Result<()>,
-    ) -> Result<Vec<(Page, Hash)>> {
-        let (mut records, mut roots) = (Vec::new(), Vec::new());
-        let get_subtree = |page: &Page| (page.table, page.index / SUBTREE_PAGES);
-        for pages in pages.chunk_by(|first, second| get_subtree(first) == get_subtree(second)) {
-            let mut nodes = Vec::new();
-            for &page in pages {
-                records.resize(page.get_byte_count(), 0);
-                self.read_page(page, &mut records)?;
-                nodes.extend(compute_subtree_root(page.get_record_size(), &records, PAGE_LEVEL_COUNT));
-                visit_page(page, &records)?;
-            }
-            let root =
-                compute_subtree_root(size_of::<Hash>(), &nodes, SUBTREE_LEVEL_COUNT - PAGE_LEVEL_COUNT);
-            roots.push((pages[0], Hash(root)));
-        }
-        Ok(roots)
-    }
-
     /// Fails with [`StorageError::Inconsistent`] unless the auditor hashes the records to the roots that `manifest` has for
     /// `segment`. `visit_page` gets each page before that is known.
     pub fn verify_roots(
         &self,
         manifest: &Manifest,
         segment: SegmentId,
-        visit_page: impl FnMut(Page, &[u8]) -> Result<()>,
+        mut visit_page: impl FnMut(Page, &[u8]) -> Result<()>,
     ) -> Result<()> {
-        for (page, actual) in self.hash_pages(&manifest.list_pages(segment), visit_page)? {
+        let read_page =
+            |page, records: &mut [u8]| self.read_page(page, records).and_then(|()| visit_page(page, records));
+        for (page, actual) in hash_pages(&manifest.list_pages(segment), read_page)? {
             let (expected, height) = (manifest.get_root(page), manifest.header.height);
             if actual != expected {
                 let (path, table) = (self.path.display(), page.table);

@@ -152,16 +152,12 @@ impl SnapshotContent {
         self.diffs.first().map_or(self.full_length, |diff| diff.content_length)
     }
 
-    pub(super) fn get_full_length(&self) -> u64 {
-        self.full_length
-    }
-
     /// Returns the height of the full snapshot below a diff.
-    pub(super) fn get_full_height(&self) -> Option<u64> {
+    pub(crate) fn get_full_height(&self) -> Option<u64> {
         self.diffs.last().map(|diff| diff.parent_height)
     }
 
-    pub(super) fn list_diff_lengths(&self) -> Vec<u64> {
+    fn list_diff_lengths(&self) -> Vec<u64> {
         self.diffs.iter().map(|diff| diff.file_length).collect()
     }
 

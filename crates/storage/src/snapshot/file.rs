@@ -194,13 +194,6 @@ impl Snapshot {
         Ok((range.unwrap_or(reader.length..reader.length), reader.length))
     }
 
-    /// Returns the offset of the records of each table, and of the governance record.
-    pub(super) fn list_table_offsets(path: &Path) -> Result<Vec<u64>> {
-        let mut reader = SnapshotReader::open(path)?;
-        reader.read_header()?;
-        Self::check_layout(&mut reader).map(|_| reader.table_offsets)
-    }
-
     /// Whether the file at `path` has the layout of a known version, whatever version its header names.
     pub(crate) fn has_known_layout(path: &Path) -> Result<bool> {
         for version in BASE_VERSION..=MAX_SNAPSHOT_VERSION {
@@ -251,8 +244,6 @@ impl Snapshot {
 
 struct SnapshotReader {
     file: SnapshotContent,
-    /// The offset of the records of each skipped table.
-    table_offsets: Vec<u64>,
     offset: u64,
     length: u64,
     /// The format version, once the header is read.
@@ -262,7 +253,7 @@ struct SnapshotReader {
 impl SnapshotReader {
     fn open(path: &Path) -> Result<Self> {
         let file = SnapshotContent::open(path)?;
-        Ok(Self { length: file.get_length(), offset: 0, file, version: 0, table_offsets: Vec::new() })
+        Ok(Self { length: file.get_length(), offset: 0, file, version: 0 })
     }
 
     fn read_header(&mut self) -> Result<SnapshotHeader> {
@@ -283,7 +274,6 @@ impl SnapshotReader {
     /// Skips a table and returns its record count.
     fn skip_table(&mut self, record_size: usize) -> Result<u32> {
         let record_count = self.read_records::<u32>(1)?[0];
-        self.table_offsets.push(self.offset);
         self.offset += u64::from(record_count) * record_size as u64;
         Ok(record_count)
     }

@@ -1,6 +1,5 @@
-//! Snapshot files, their sidecars, and copy-on-write snapshots of the finalized state.
+//! Snapshots in the specification's encoding, their sidecars and their schedule. `segments` stores them.
 
-pub(crate) mod capture;
 pub(crate) mod content;
 pub(crate) mod diff;
 pub(crate) mod download;

@@ -14,13 +14,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use mesa_memory::PackedTables;
 use mesa_types::state::{Global, Market, Order, Seat};
-use mesa_types::{Governance, MarketId, StateDelta, TableId, WalletId};
+use mesa_types::{Governance, MarketId, StateDelta, WalletId};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 
 use self::indexes::{ClientOrderIndex, HoldIndex, OrderIndex, SeatIndex};
 use self::shared_vector::SharedVector;
-use self::table::{CapturedTable, Table};
+use self::table::Table;
 use self::table_index::TableIndex;
 
 /// The tables of one market.
@@ -59,14 +59,6 @@ macro_rules! define_global_tables {
             fn new(PackedTables { wallets, accounts, others }: PackedTables) -> (Self, mesa_types::state::StateTables) {
                 let (wallets, accounts) = (Table::from_packed(wallets), Table::from_packed(accounts));
                 (Self { wallets, accounts, $($field: Table::new(&others.$field),)* }, others)
-            }
-
-            pub fn get_table(&self, table: TableId) -> &dyn CapturedTable {
-                match table {
-                    TableId::Wallets => &self.wallets,
-                    TableId::Accounts => &self.accounts,
-                    $(TableId::$variant => &self.$field,)*
-                }
             }
 
             fn apply_delta(&self, delta: &StateDelta) {
@@ -128,10 +120,6 @@ impl BaseState {
 
     pub fn get_book(&self, market: MarketId) -> Option<Arc<Book>> {
         self.books.read().get(market.to_index()).cloned()
-    }
-
-    pub fn list_books(&self, market_count: usize) -> Vec<Arc<Book>> {
-        self.books.read()[..market_count].to_vec()
     }
 
     /// Adds empty tables for the markets that `delta` creates, before any view can see its block.

@@ -5,11 +5,12 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytemuck::Pod;
 use crossbeam_channel::Receiver;
+use mesa_storage::segments::{ModelAuditor, ModelStates};
 use mesa_storage::*;
 use mesa_types::confirmation::SignatureData;
 use mesa_types::receipt::BalanceChange;
@@ -55,6 +56,7 @@ pub struct ChainModel {
     blocks: Vec<Arc<ExecutedBlock>>,
     /// `states[height]`.
     pub states: Vec<StateTables>,
+    audited_states: OnceLock<Arc<ModelStates>>,
 }
 
 impl ChainModel {
@@ -72,7 +74,7 @@ impl ChainModel {
         block_count: u64,
         max_entry_count: u32,
     ) -> Self {
-        let mut model = Self { blocks: Vec::new(), states: vec![tables] };
+        let mut model = Self { blocks: Vec::new(), states: vec![tables], audited_states: OnceLock::new() };
         let (mut random, mut nonce) = (Random(1), 0);
         for height in 1..=block_count {
             let (mut payload, mut receipts) = (PayloadBuilder::default(), ReceiptList::default());
@@ -202,6 +204,44 @@ impl ChainModel {
         let header = SnapshotHeader::new(CHAIN_ID, Slot(3 + 2 * height), height, &self.get_result(height));
         Snapshot { header, tables: self.states[height as usize].clone() }
     }
+
+    pub fn build_auditor(&self, height: u64) -> ModelAuditor {
+        ModelAuditor::new(
+            self.audited_states.get_or_init(|| ModelStates::new(self.states.clone())).clone(),
+            height,
+        )
+    }
+
+    /// Reads a snapshot, and compares it with the model as the auditor compares it with its hash.
+    pub fn read_verified_snapshot(&self, path: &Path) -> Result<Snapshot> {
+        let snapshot = Snapshot::read(path)?;
+        let height = snapshot.header.height;
+        match height < self.states.len() as u64 && snapshot == self.build_snapshot(height) {
+            true => Ok(snapshot),
+            false => Err(StorageError::Corrupt { path: path.into(), reason: "the state differs".into() }),
+        }
+    }
+
+    /// Loads the newest snapshot or the genesis as a node does, and gives `config` the auditor of that state.
+    pub fn load_state(
+        &self,
+        directory: &DataDirectory,
+        config: &mut StoreConfig,
+    ) -> Result<(Snapshot, Option<SnapshotSidecar>)> {
+        let read_snapshot = |path: &Path| self.read_verified_snapshot(path);
+        let (snapshot, sidecar) =
+            match directory.load_newest_snapshot(u64::MAX, ModelAuditor::accept_manifest, read_snapshot)? {
+                Some((snapshot, stored)) => (snapshot, Some(stored.sidecar)),
+                None => {
+                    if read_snapshot(&directory.get_segments().get_manifest_path(0)).is_err() {
+                        ModelAuditor::import_snapshot(directory, &self.build_snapshot(0), None)?;
+                    }
+                    (self.build_snapshot(0), None)
+                }
+            };
+        config.auditor.get_or_insert_with(|| Arc::new(self.build_auditor(snapshot.header.height)));
+        Ok((snapshot, sidecar))
+    }
 }
 
 fn build_transfer(from: AccountId, to: AccountId, nonce: u64) -> (TransactionId, Vec<u8>) {
@@ -328,26 +368,35 @@ impl Node {
         Self::start_with(path, model, config, None, Box::new(|_| Ok(())))
     }
 
-    /// Starts at `synced_height` if it is given, as after a state sync.
+    /// Starts at `synced_height` if it is given, as after a state sync, but without a snapshot of that height.
     pub fn start_with(
         path: &Path,
         model: &ChainModel,
-        config: StoreConfig,
+        mut config: StoreConfig,
         synced_height: Option<u64>,
         verify_snapshot: SnapshotVerifier,
     ) -> Self {
         let directory = DataDirectory::open(path, CHAIN_ID).unwrap();
-        let stored = directory.list_snapshots().unwrap().into_iter().next();
-        let snapshot = match &stored {
-            Some(stored) => Snapshot::read(&stored.path).unwrap(),
-            None => model.build_snapshot(synced_height.unwrap_or(0)),
+        let synced_height = synced_height.filter(|_| !directory.has_snapshot().unwrap());
+        let (snapshot, sidecar) = match synced_height {
+            Some(height) => {
+                config.auditor = Some(Arc::new(model.build_auditor(height)));
+                ModelAuditor::import_snapshot(&directory, &model.build_snapshot(height), None).unwrap();
+                (model.build_snapshot(height), None)
+            }
+            None => model.load_state(&directory, &mut config).unwrap(),
         };
         let (log, _) = BlockLog::open(&directory, snapshot.header.height).unwrap();
         let (sender, events) = crossbeam_channel::unbounded();
         let hooks =
             StoreHooks { verify_snapshot, handle_event: Box::new(move |event| _ = sender.send(event)) };
-        let sidecar = stored.as_ref().map(|stored| &stored.sidecar);
-        let store = ChainStore::open(&directory, log.get_reader(), snapshot, sidecar, config, hooks).unwrap();
+        let idle =
+            ChainStore::open_idle(&directory, log.get_reader(), snapshot, sidecar.as_ref(), config, hooks)
+                .unwrap();
+        synced_height
+            .into_iter()
+            .for_each(|height| std::fs::remove_file(directory.get_snapshot_path(height)).unwrap());
+        let store = idle.start_threads().unwrap();
         Self { store, log, directory, events }
     }
 
@@ -378,6 +427,7 @@ impl Node {
         let is_expected =
             matches!(event, StorageEvent::SnapshotPublished { height, .. } if height == expected);
         assert!(is_expected, "the event is {event:?}, expected a snapshot at height {expected}");
+        self.store.maintain_segments().unwrap();
     }
 
     pub fn receive_event(&self) -> StorageEvent {

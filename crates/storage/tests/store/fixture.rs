@@ -1,6 +1,7 @@
 //! `tests/fixtures/version-1` is a data directory with every disk format. Every later release must read it.
 //!
-//! For a new format version, keep that directory and add another one that `write_directory` produced.
+//! For a new format version, keep that directory and add another one that `write_directory` produced. `segments-1` has
+//! the files that replace its full snapshot.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -32,6 +33,7 @@ fn write_directory(path: &Path, model: &ChainModel) {
         Node::start(path, model, StoreConfig { snapshot_interval_blocks: SNAPSHOT_HEIGHT, ..build_config() });
     node.advance_to(model, LAST_HEIGHT);
     assert!(matches!(node.receive_event(), StorageEvent::SnapshotPublished { height: SNAPSHOT_HEIGHT, .. }));
+    node.store.maintain_segments().unwrap();
     let confirmation = LogRecord::Confirmation {
         height: LAST_HEIGHT,
         confirmation: model.build_confirmation(LAST_HEIGHT).unwrap(),
@@ -87,8 +89,17 @@ fn the_committed_directory_opens_and_continues() {
 fn this_release_writes_the_committed_bytes() {
     let temporary = tempfile::tempdir().unwrap();
     write_directory(temporary.path(), &build_model());
+    let segments_path = get_fixture_path().with_file_name("segments-1");
+    assert!(read_files(&temporary.path().join("snapshots")) == read_files(&segments_path));
+    assert_eq!(
+        Snapshot::read(&segments_path.join("0000000000000009.snapshot")),
+        Ok(build_model().build_snapshot(9))
+    );
     let [actual, expected] = [temporary.path(), &get_fixture_path()].map(|root| {
         let mut files = read_files(root);
+        files.retain(|name, _| {
+            !name.starts_with("snapshots") || name.extension().is_some_and(|suffix| suffix == "sidecar")
+        });
         // The first release has no such files.
         files.remove(Path::new("checkpoints"));
         files.remove(Path::new("history/guardian-removals"));

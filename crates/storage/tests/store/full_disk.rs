@@ -8,6 +8,8 @@ use mesa_types::state::{Account, StateTables};
 use crate::chain_model::*;
 use crate::history::assert_history_matches;
 
+const ACCOUNTS: segments::SegmentId = segments::SegmentId { table: 1, index: 0 };
+
 struct Disk {
     file_system: SimulatedFileSystem,
     path: PathBuf,
@@ -30,66 +32,67 @@ impl Disk {
     }
 }
 
-/// Returns a model whose snapshots take 800 KB, far more than its blocks.
+/// Returns a model whose segments take 800 KB, far more than its blocks. Nearly all of that is one segment.
 fn build_large_state_model() -> ChainModel {
-    let accounts = vec![Account::default(); 25_000];
+    let build_account =
+        |index: u32| bytemuck::cast::<_, Account>(mesa_types::Hash::digest(&[&index.to_le_bytes()]));
+    let accounts = (0..25_000).map(build_account).collect();
     ChainModel::with_genesis(StateTables { accounts, ..StateTables::default() }, 1, 130, 1)
 }
 
 fn build_snapshot_config() -> StoreConfig {
-    StoreConfig { snapshot_interval_blocks: 30, full_snapshot_bytes_per_block: u64::MAX, ..build_config() }
+    StoreConfig { snapshot_interval_blocks: 30, rotation_bytes_per_block: u64::MAX, ..build_config() }
 }
 
 #[test]
-fn a_snapshot_that_does_not_fit_is_skipped_and_a_later_one_is_written() {
+fn snapshots_continue_while_a_rotation_does_not_fit() {
     let (disk, model) = (Disk::new(), build_large_state_model());
     let mut node = Node::start(&disk.path, &model, build_snapshot_config());
     disk.set_free_bytes(512 << 10);
-    node.advance_to(&model, 30 + ROOT_DEPTH);
+    node.advance_to_snapshot(&model, 30);
     let event = node.receive_event();
     assert!(
-        matches!(&event, StorageEvent::SnapshotSkipped { height: 30, error } if error.is_out_of_space()),
+        matches!(&event, StorageEvent::RotationFailed { height: 30, error } if error.is_out_of_space()),
         "{event:?}"
     );
-    disk.set_free_bytes(2 << 20);
-    node.advance_to_snapshot(&model, 60);
+    node.advance_to(&model, 60 + ROOT_DEPTH);
+    wait_until(|| node.directory.list_snapshot_heights() == Ok(vec![60, 30]));
     assert_eq!(Snapshot::read(&node.directory.get_snapshot_path(60)), Ok(model.build_snapshot(60)));
+    disk.set_free_bytes(2 << 20);
+    wait_until(|| {
+        node.store.maintain_segments().unwrap();
+        node.directory.get_segments().list_files().unwrap().find_segment_height(ACCOUNTS, 60) == Some(60)
+    });
 }
 
 #[test]
-fn the_older_snapshot_is_removed_if_a_third_does_not_fit() {
+fn the_older_generation_is_removed_if_a_third_does_not_fit() {
     let (disk, model) = (Disk::new(), build_large_state_model());
     let mut node = Node::start(&disk.path, &model, build_snapshot_config());
     [30, 60].into_iter().for_each(|height| node.advance_to_snapshot(&model, height));
     disk.set_free_bytes(512 << 10);
     [90, 120].into_iter().for_each(|height| node.advance_to_snapshot(&model, height));
     assert_eq!(node.directory.list_snapshot_heights(), Ok(vec![120, 90]));
-    assert!(!is_diff_snapshot(&node.directory.get_snapshot_path(120)));
+    assert_eq!(
+        node.directory.get_segments().list_files().unwrap().find_segment_height(ACCOUNTS, 120),
+        Some(120)
+    );
 }
 
 #[test]
-fn a_diff_replaces_a_second_full_snapshot_that_does_not_fit() {
-    let (disk, model) = (Disk::new(), build_large_state_model());
-    let mut node = Node::start(&disk.path, &model, build_snapshot_config());
-    node.advance_to_snapshot(&model, 30);
-    disk.set_free_bytes(512 << 10);
-    node.advance_to_snapshot(&model, 60);
-    assert!(is_diff_snapshot(&node.directory.get_snapshot_path(60)));
-    assert_eq!(Snapshot::read(&node.directory.get_snapshot_path(60)), Ok(model.build_snapshot(60)));
-}
-
-#[test]
-#[should_panic(expected = "pruning has stopped at the full snapshot")]
-fn known_issue_pruning_stops_on_a_disk_that_fits_only_one_full_snapshot() {
+fn pruning_continues_on_a_disk_that_fits_only_one_generation() {
     let (disk, model) = (Disk::new(), build_large_state_model());
     let config = StoreConfig { history_retention_blocks: Some(20), ..build_snapshot_config() };
     let mut node = Node::start(&disk.path, &model, config);
-    node.advance_to_snapshot(&model, 30);
     disk.set_free_bytes(512 << 10);
-    [60, 90, 120].into_iter().for_each(|height| node.advance_to_snapshot(&model, height));
+    for height in [30, 60, 90, 120] {
+        node.advance_to(&model, height + ROOT_DEPTH);
+        while !matches!(node.receive_event(), StorageEvent::SnapshotPublished { .. }) {}
+        node.store.maintain_segments().unwrap();
+    }
     node.store.prune_history().unwrap();
     let gaps = node.store.list_history_gaps();
-    assert!(gaps[0].end > 31, "pruning has stopped at the full snapshot: {gaps:?}");
+    assert!(gaps[0].end > 61, "pruning has stopped at the segments: {gaps:?}");
 }
 
 #[test]
@@ -98,9 +101,9 @@ fn a_download_takes_the_space_of_the_older_snapshot_but_not_that_of_the_log() {
     let mut node = Node::start(&disk.path, &model, build_snapshot_config());
     [30, 60].into_iter().for_each(|height| node.advance_to_snapshot(&model, height));
     disk.set_free_bytes(256 << 10);
-    node.store.reserve_download_space(800 << 10).unwrap();
+    node.store.reserve_download_space(500 << 10).unwrap();
     assert_eq!(node.directory.list_snapshot_heights(), Ok(vec![60]));
-    assert!(node.store.reserve_download_space(1200 << 10).unwrap_err().is_out_of_space());
+    assert!(node.store.reserve_download_space(750 << 10).unwrap_err().is_out_of_space());
     let mut download = DownloadFile::new(&node.directory);
     let error = (0..).find_map(|index| download.write_chunk(index << 12, &[1; 1 << 12]).err()).unwrap();
     assert!(error.is_out_of_space());
@@ -139,7 +142,13 @@ fn a_start_on_a_full_disk_frees_the_expired_records_of_the_only_log_segment() {
 fn a_start_with_nothing_to_free_reports_the_missing_space() {
     let (disk, model) = (Disk::new(), ChainModel::new(40, 20));
     Node::start(&disk.path, &model, build_snapshot_config()).advance_to_snapshot(&model, 30);
-    let mut node = Node::start(&disk.path, &model, build_config());
+    // Below its reserve, the store removes the older generation as it opens.
+    disk.set_free_bytes(1 << 20);
+    let mut node = Node::start(
+        &disk.path,
+        &model,
+        StoreConfig { min_free_disk_bytes: Some(u64::MAX), ..build_config() },
+    );
     disk.set_free_bytes(0);
     let shortage = node.store.free_full_disk(&mut node.log).unwrap().unwrap();
     assert!(shortage.to_string().contains("the disk has 0 free bytes, expected at least"), "{shortage}");
@@ -177,10 +186,15 @@ fn low_disk_space_keeps_the_older_snapshot_if_the_newest_is_damaged() {
     let config = StoreConfig { min_free_disk_bytes: Some(8 << 20), ..build_snapshot_config() };
     let mut node = Node::start_with(&disk.path, &model, config, None, verify_snapshot);
     [30, 60].into_iter().for_each(|height| node.advance_to_snapshot(&model, height));
-    disk.file_system.flip_bits(&node.directory.get_snapshot_path(60), 400_000, 1);
+    disk.file_system.flip_bits(&node.directory.get_segments().get_segment_path(ACCOUNTS, 60), 400_000, 1);
     disk.set_free_bytes(4 << 20);
     node.store.prune_history().unwrap();
-    assert_eq!(node.directory.list_snapshot_heights(), Ok(vec![30]));
+    wait_until(|| node.store.get_health().detected_damage_count == 1);
+    drop(node);
+    assert_eq!(
+        Node::start(&disk.path, &model, build_config()).store.get_position(ReadLevel::Finalized).height,
+        60
+    );
 }
 
 #[test]

@@ -20,14 +20,20 @@ pub struct SteppedNode {
 
 impl SteppedNode {
     /// Starts on an empty disk, from the state at `height`.
-    pub fn start(model: &ChainModel, height: u64, config: StoreConfig) -> Self {
+    pub fn start(model: &ChainModel, height: u64, mut config: StoreConfig) -> Self {
         let disk = SimulatedFileSystem::new(0);
         let directory = DataDirectory::open(&disk.get_root().join("data"), CHAIN_ID).unwrap();
         let (log, _) = BlockLog::open(&directory, height).unwrap();
         let hooks = StoreHooks { verify_snapshot: Box::new(|_| Ok(())), handle_event: Box::new(drop) };
         let snapshot = model.build_snapshot(height);
+        if config.snapshot_interval_blocks < u64::MAX {
+            config.auditor = Some(Arc::new(model.build_auditor(height)));
+            segments::ModelAuditor::import_snapshot(&directory, &snapshot, None).unwrap();
+        }
         let stepped =
             SteppedStore::open(&directory, log.get_reader(), snapshot, None, config, hooks).unwrap();
+        // Without a sidecar, the manifest of `height` is no snapshot.
+        directory.quarantine_snapshot(height).unwrap();
         Self { stepped, log, disk }
     }
 

@@ -14,6 +14,7 @@ mod memory_objects;
 mod remaining_copy;
 mod restored_volumes;
 mod retention;
+mod segments;
 mod serving;
 mod simulation;
 mod snapshots;

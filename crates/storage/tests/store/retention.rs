@@ -275,7 +275,7 @@ fn write_state_synced_directory(model: &ChainModel) -> tempfile::TempDir {
     node.advance_to_snapshot(model, 30);
     node.advance_to(model, 50);
     node.store.flush_below_snapshot(90).unwrap();
-    std::fs::copy(offer.path, node.directory.get_download_path()).unwrap();
+    Snapshot::read(&offer.path).unwrap().write(&node.directory.get_download_path()).unwrap();
     node.directory.publish_snapshot(&node.directory.get_download_path(), offer.sidecar).unwrap();
     path
 }

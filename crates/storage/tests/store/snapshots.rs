@@ -1,13 +1,16 @@
-//! Snapshot files, copy-on-write snapshots and their publication.
+//! Snapshot files, and the publication of manifests.
 
 use std::collections::BTreeSet;
 use std::path::Path;
 
 use mesa_storage::*;
 use mesa_types::state::{Account, Wallet};
+use mesa_types::tables::MAX_SNAPSHOT_VERSION;
 use mesa_types::{AccountId, ChainId, WalletId};
 
 use crate::chain_model::*;
+
+const LATER_VERSION: u32 = MAX_SNAPSHOT_VERSION + 1;
 
 #[test]
 fn a_file_round_trips_and_every_other_length_is_an_error() {
@@ -22,9 +25,12 @@ fn a_file_round_trips_and_every_other_length_is_an_error() {
         std::fs::write(&path, &bytes[..length]).unwrap();
         assert!(matches!(Snapshot::read(&path), Err(StorageError::Corrupt { .. })), "length {length}");
     }
-    bytes[8] = 4;
+    bytes[8] = LATER_VERSION as u8;
     std::fs::write(&path, &bytes).unwrap();
-    assert!(matches!(Snapshot::read(&path), Err(StorageError::Version { expected: 3, actual: 4, .. })));
+    assert!(matches!(
+        Snapshot::read(&path),
+        Err(StorageError::Version { expected: MAX_SNAPSHOT_VERSION, actual: LATER_VERSION, .. })
+    ));
 }
 
 #[test]
@@ -59,9 +65,10 @@ fn the_last_two_snapshots_are_kept_with_valid_sidecars() {
         assert!(
             matches!(node.receive_event(), StorageEvent::SnapshotPublished { height, .. } if height == expected)
         );
+        node.store.maintain_segments().unwrap();
     }
     let stored = node.directory.list_snapshots().unwrap();
-    assert_eq!(std::fs::read_dir(path.path().join("snapshots")).unwrap().count(), 4);
+    assert_eq!(stored.len(), 2);
     for (stored, height) in stored.iter().zip([150, 90]) {
         assert_eq!(Snapshot::read(&stored.path), Ok(model.build_snapshot(height)));
         // The block's `confirmed_id` is 2 blocks below it, the tower has 32, and 20 slots hold 10.
@@ -77,20 +84,35 @@ fn the_last_two_snapshots_are_kept_with_valid_sidecars() {
 }
 
 #[test]
-fn a_rejected_snapshot_is_reported_and_not_published() {
+fn a_manifest_with_another_state_hash_is_reported_and_not_published() {
+    struct HashingAuditor(segments::ModelAuditor);
+    impl StateAuditor for HashingAuditor {
+        fn take_update(
+            &self,
+            height: u64,
+            result: &mesa_types::BlockResult,
+        ) -> Option<mesa_auditor::segments::StateUpdate> {
+            self.0.take_update(height, result)
+        }
+
+        fn export_page(&self, page: segments::Page, records: &mut [u8]) -> u64 {
+            self.0.export_page(page, records)
+        }
+    }
     let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(20, 3));
-    let config = StoreConfig { snapshot_interval_blocks: 12, ..build_config() };
-    let verifier = Box::new(|path: &Path| {
-        let reason = format!("height {}", Snapshot::read(path).unwrap().header.height);
-        Err(StorageError::Corrupt { path: path.into(), reason })
-    });
-    let mut node = Node::start_with(path.path(), &model, config, None, verifier);
-    node.advance_to(&model, 20);
-    assert_eq!(
-        node.receive_event(),
-        StorageEvent::SnapshotRejected { height: 12, reason: "height 12".into() }
+    let auditor = Some(std::sync::Arc::new(HashingAuditor(model.build_auditor(0))) as _);
+    let mut node = Node::start(
+        path.path(),
+        &model,
+        StoreConfig { snapshot_interval_blocks: 12, auditor, ..build_config() },
     );
-    assert_eq!(std::fs::read_dir(path.path().join("snapshots")).unwrap().count(), 0);
+    node.advance_to(&model, 20);
+    let event = node.receive_event();
+    assert!(
+        matches!(&event, StorageEvent::SnapshotRejected { height: 12, reason } if reason.contains("state_hash")),
+        "{event:?}"
+    );
+    assert_eq!(node.directory.list_snapshot_heights(), Ok(vec![]));
 }
 
 #[test]
@@ -98,7 +120,10 @@ fn a_background_write_failure_stops_the_store() {
     let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(20, 3));
     let mut node =
         Node::start(path.path(), &model, StoreConfig { snapshot_interval_blocks: 12, ..build_config() });
-    std::fs::remove_dir(path.path().join("snapshots")).unwrap();
+    std::fs::create_dir(
+        path.path().join(format!("snapshots/0000000000000012.changes{}", mesa_files::TEMPORARY_SUFFIX)),
+    )
+    .unwrap();
     node.advance_to(&model, 17);
     let StorageEvent::Failed(error) = node.receive_event() else { panic!("expected a failure") };
     assert_eq!(node.store.confirm_block(model.get_block(18).clone()), Err(error));
@@ -147,23 +172,26 @@ pub fn start_with_snapshots(path: &Path, model: &ChainModel, config: StoreConfig
 }
 
 #[test]
-fn a_verifier_without_memory_neither_withdraws_nor_rejects_a_snapshot() {
-    let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(100, 3));
-    drop(start_with_snapshots(path.path(), &model, build_config(), &[30, 60]));
+fn a_verifier_without_memory_withdraws_no_snapshot() {
+    let (disk, model) = (SimulatedFileSystem::new(0), ChainModel::new(100, 3));
+    let path = disk.get_root().join("data");
+    drop(start_with_snapshots(&path, &model, build_config(), &[30, 60]));
     let config = StoreConfig {
         snapshot_interval_blocks: 30,
         scrub_bytes_per_second: u64::MAX,
         scrub_interval: std::time::Duration::from_millis(1),
+        min_free_disk_bytes: Some(1 << 20),
         ..build_config()
     };
     let verifier = Box::new(|path: &Path| {
         Err(StorageError::from_read_error(path, std::io::ErrorKind::OutOfMemory.into()))
     });
-    let mut node = Node::start_with(path.path(), &model, config, None, verifier);
+    let mut node = Node::start_with(&path, &model, config, None, verifier);
+    disk.set_capacity(Some(disk.count_used_bytes() + (900 << 10)));
     wait_until(|| node.store.get_health().scrub_pass_count >= 3);
-    node.advance_to(&model, 100);
-    assert!(matches!(node.receive_event(), StorageEvent::SnapshotUnverified { height: 90, .. }));
+    node.store.prune_history().unwrap();
     assert_eq!(node.directory.list_snapshot_heights(), Ok(vec![60, 30]));
+    node.advance_to_snapshot(&model, 90);
 }
 
 #[test]
@@ -172,9 +200,9 @@ fn a_snapshot_with_a_damaged_sidecar_does_not_displace_a_valid_one() {
     let mut node = start_with_snapshots(path.path(), &model, build_config(), &[30, 60]);
     std::fs::write(node.directory.get_snapshot_path(60).with_extension("sidecar"), "damaged").unwrap();
     node.advance_to_snapshot(&model, 90);
-    assert_eq!(node.directory.list_snapshot_heights(), Ok(vec![90, 60, 30]));
-    node.advance_to_snapshot(&model, 120);
-    assert_eq!(node.directory.list_snapshot_heights(), Ok(vec![120, 90]));
+    assert_eq!(node.directory.list_snapshot_heights(), Ok(vec![90, 30]));
+    node.advance_to(&model, 125);
+    wait_until(|| node.directory.list_snapshot_heights().unwrap().last() >= Some(&90));
 }
 
 #[test]
@@ -191,30 +219,42 @@ fn quarantined_snapshots_can_be_restored_until_a_newer_one_is_published() {
     };
     quarantine_both();
     assert_eq!(node.directory.list_snapshots(), Ok(Vec::new()));
-    for name in list_names() {
+    for name in list_names().into_iter().filter(|name| name.starts_with("damaged-")) {
         let target = snapshots_path.join(name.strip_prefix("damaged-").unwrap());
         std::fs::rename(snapshots_path.join(name), target).unwrap();
     }
     assert_eq!(node.directory.list_snapshots(), expected);
     quarantine_both();
     node.advance_to_snapshot(&model, 90);
-    let stems =
-        BTreeSet::from_iter(list_names().iter().map(|name| name.split_once('.').unwrap().0.to_owned()));
-    assert_eq!(Vec::from_iter(stems), ["0000000000000090", "damaged-0000000000000060"]);
+    assert!(list_names().iter().all(|name| name.starts_with("0000000000000090")), "{:?}", list_names());
 }
 
 #[test]
 fn a_later_format_is_refused_and_a_changed_version_is_damage() {
     let (path, model) = (tempfile::tempdir().unwrap(), ChainModel::new(40, 3));
     let node = start_with_snapshots(path.path(), &model, build_config(), &[30]);
+    node.store.close();
     let snapshot_path = node.directory.get_snapshot_path(30);
+    let mut manifest_bytes = std::fs::read(&snapshot_path).unwrap();
+    manifest_bytes[8] += 1;
+    std::fs::write(&snapshot_path, &manifest_bytes).unwrap();
+    assert_eq!(node.directory.list_snapshots(), Ok(Vec::new()));
+    let (framed, checksum) = manifest_bytes.split_last_chunk_mut().unwrap();
+    *checksum = crc_fast::crc32_iscsi(framed).to_le_bytes();
+    std::fs::write(&snapshot_path, &manifest_bytes).unwrap();
+    assert!(matches!(node.directory.list_snapshots(), Err(StorageError::Version { actual: 2, .. })));
+
+    model.build_snapshot(30).write(&snapshot_path).unwrap();
     let mut bytes = std::fs::read(&snapshot_path).unwrap();
-    bytes[8] = 4;
+    bytes[8] = LATER_VERSION as u8;
     std::fs::write(&snapshot_path, &bytes).unwrap();
     assert_eq!(node.directory.list_snapshots(), Ok(Vec::new()));
     bytes.extend(b"a further table");
     std::fs::write(&snapshot_path, &bytes).unwrap();
-    assert!(matches!(node.directory.list_snapshots(), Err(StorageError::Version { actual: 4, .. })));
+    assert!(matches!(
+        node.directory.list_snapshots(),
+        Err(StorageError::Version { actual: LATER_VERSION, .. })
+    ));
 }
 
 /// A directory in place of a sidecar interrupts the removal at that file, as a kill can.
@@ -228,6 +268,7 @@ fn an_interrupted_removal_leaves_no_snapshot_that_looks_damaged() {
     std::fs::remove_file(&sidecar_path).unwrap();
     std::fs::create_dir(&sidecar_path).unwrap();
     node.advance_to(&model, 90 + ROOT_DEPTH);
+    assert!(matches!(node.receive_event(), StorageEvent::SnapshotPublished { height: 90, .. }));
     assert!(matches!(node.receive_event(), StorageEvent::Failed(_)));
     assert_eq!(node.directory.list_snapshot_heights(), Ok(vec![90, 60]));
     drop(node);

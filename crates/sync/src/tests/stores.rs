@@ -1,7 +1,9 @@
 //! The engine and the server between real stores on simulated disks, with crashes, damage and a lying peer.
 
 use std::path::Path;
+use std::sync::LazyLock;
 
+use mesa_storage::segments::{ModelAuditor, ModelStates};
 use mesa_storage::*;
 use mesa_types::state::{Account, StateTables};
 use rand::rngs::StdRng;
@@ -18,6 +20,9 @@ fn build_tables() -> StateTables {
     StateTables { accounts, ..StateTables::default() }
 }
 
+static STATES: LazyLock<Arc<ModelStates>> =
+    LazyLock::new(|| ModelStates::new(vec![build_tables(); 2 * LAST_HEIGHT as usize]));
+
 /// A running node on a simulated disk.
 pub(super) struct Node {
     pub stepped: SteppedStore,
@@ -29,16 +34,22 @@ impl Node {
     /// Starts from the newest snapshot.
     pub fn start(disk: &SimulatedFileSystem, chain: &Chain, trusted_results: &[(u64, Hash)]) -> Result<Self> {
         let directory = DataDirectory::open(&disk.get_root().join("data"), chain.committee.get_chain_id())?;
-        let stored = directory.list_snapshots()?.into_iter().next();
-        let snapshot = match &stored {
-            Some(stored) => Snapshot::read(&stored.path)?,
-            None => Snapshot { header: SnapshotHeader::from_genesis(&chain.genesis), tables: build_tables() },
+        let loaded =
+            directory.load_newest_snapshot(u64::MAX, ModelAuditor::accept_manifest, Snapshot::read)?;
+        let (snapshot, stored) = match loaded {
+            Some((snapshot, stored)) => (snapshot, Some(stored)),
+            None => {
+                let snapshot =
+                    Snapshot { header: SnapshotHeader::from_genesis(&chain.genesis), tables: build_tables() };
+                ModelAuditor::import_snapshot(&directory, &snapshot, None).map(|()| (snapshot, None))?
+            }
         };
         let (height, actual) = (snapshot.header.height, snapshot.header.get_result().compute_hash());
         assert_eq!(Some(actual), chain.find_result_hash(height), "a snapshot of another chain was installed");
         let log = BlockLog::open(&directory, height)?.0;
         let config = StoreConfig {
             snapshot_interval_blocks: LAST_HEIGHT - 10,
+            auditor: Some(Arc::new(ModelAuditor::new(STATES.clone(), height))),
             snapshot_period_slots: 1,
             ancestor_slot_span: 2 * LAST_HEIGHT,
             empty_confirmation_interval: 1,

@@ -98,9 +98,10 @@ fn clients_audits_archives_and_a_restore_follow_two_changes() {
     archive.expect_success(&network, "audit --genesis genesis.json");
     let copy_snapshot = |_: &Status| {
         let paths = list_files(&archive.get_path("data/snapshots"), "snapshot");
-        paths
-            .last()
-            .is_some_and(|path| std::fs::copy(path, directory.get_path().join("later.snapshot")).is_ok())
+        let snapshot = paths.last().and_then(|path| mesa_storage::Snapshot::read(path).ok());
+        snapshot
+            .map(|snapshot| snapshot.write(&directory.get_path().join("later.snapshot")).unwrap())
+            .is_some()
     };
     network.cluster.wait_until_status(0, copy_snapshot).unwrap();
     run_command(&network, "audit --genesis genesis.json --snapshot later.snapshot").unwrap();

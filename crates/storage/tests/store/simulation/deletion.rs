@@ -168,7 +168,7 @@ impl Simulation {
         BlockLog::initialize(&self.open_directory().unwrap()).unwrap();
         (self.config.history_retention_blocks, self.config.snapshot_interval_blocks) =
             (Some(RETENTION_BLOCKS), 6);
-        (self.config.full_snapshot_bytes_per_block, self.serves_reads) = (u64::MAX, false);
+        (self.config.rotation_bytes_per_block, self.serves_reads) = (u64::MAX, false);
         let mut destinations = Destinations {
             mounted: self.objects.clone().unwrap(),
             unmounted: None,

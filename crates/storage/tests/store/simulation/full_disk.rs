@@ -63,13 +63,14 @@ impl Simulation {
 }
 
 impl Process<'_> {
-    /// A start may wait only if it keeps a single full snapshot, and hardly any block that it could prune.
+    /// A start may wait only if it keeps a single generation of segments, and hardly any block that it could prune.
     fn check_nothing_to_free(&mut self) -> Result<()> {
         let heights = self.directory.list_snapshot_heights()?;
-        let is_full = |height: &&u64| !is_diff_snapshot(&self.directory.get_snapshot_path(**height));
+        let files = self.directory.get_segments().list_files()?;
+        let count_files = |segment| files.segments.iter().filter(|entry| entry.0 == segment).count();
         assert!(
-            heights.iter().filter(is_full).count() <= 1,
-            "the start waits with the snapshots {heights:?}"
+            files.segments.is_empty() || files.segments.iter().any(|entry| count_files(entry.0) == 1),
+            "the start waits with two generations: {files:?}"
         );
         let Simulation { config, objects, .. } = &*self.simulation;
         if let (Some(retention_blocks), false, None) =
@@ -87,7 +88,7 @@ impl Process<'_> {
 
 #[test]
 fn a_full_disk_loses_nothing_and_no_snapshot_ends_the_process() {
-    // A third of them each has full snapshots, diffs, and a history store.
+    // A third of them each has a rotation per snapshot, fewer rotations, and a history store.
     let seeds = read_seed_range(0..90).map(|index| index / 3 + [0, 300, 450][index as usize % 3]);
     check_seeds(seeds, Simulation::run_full_disk_scenario);
 }

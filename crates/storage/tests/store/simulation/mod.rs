@@ -82,8 +82,9 @@ impl Simulation {
             empty_confirmation_interval: random.random_range(1..40),
             min_compaction_bytes: if random.random() { 0 } else { u64::MAX },
             prunes_only_archived: random.random(),
-            // From seed 300 on, every snapshot that can be a diff is one.
-            full_snapshot_bytes_per_block: if seed < 300 { u64::MAX } else { 0 },
+            // From seed 300 on, only the length of the change log makes a rotation due.
+            rotation_bytes_per_block: if seed < 300 { u64::MAX } else { 0 },
+            max_duplicated_state_bytes: if seed % 4 == 3 { 0 } else { u64::MAX },
             scrub_bytes_per_second: u64::MAX,
             scrub_interval: Duration::ZERO,
             ..build_config()
@@ -116,7 +117,9 @@ impl Simulation {
 
     /// Call it after anything that may prune, which may first remove the older snapshot.
     fn update_prunable_height(&mut self, directory: &DataDirectory) {
-        let snapshot_height = directory.list_snapshot_heights().unwrap().pop().unwrap_or(0);
+        let heights = directory.list_snapshot_heights().unwrap();
+        let second_height = heights.get(1).filter(|_| self.config.max_duplicated_state_bytes == 0);
+        let snapshot_height = second_height.or(heights.last()).copied().unwrap_or(0);
         let height =
             self.stored_height.saturating_sub(self.config.history_retention_blocks.unwrap_or(u64::MAX));
         let max_height = if self.config.prunes_only_archived { self.archived_height } else { u64::MAX };

@@ -14,30 +14,12 @@ pub struct Process<'a> {
     replayable_heights: BTreeSet<u64>,
 }
 
-/// Reads a snapshot, and compares it with the model as the auditor compares it with its hash.
-fn read_verified_snapshot(path: &Path) -> Result<Snapshot> {
-    let snapshot = Snapshot::read(path)?;
-    match snapshot.header.height <= LAST_HEIGHT && snapshot == MODEL.build_snapshot(snapshot.header.height) {
-        true => Ok(snapshot),
-        false => Err(StorageError::Corrupt { path: path.into(), reason: "the state differs".into() }),
-    }
-}
-
-fn load_newest_snapshot(directory: &DataDirectory) -> Result<(Snapshot, Option<SnapshotSidecar>)> {
-    for stored in directory.list_snapshots()? {
-        match read_verified_snapshot(&stored.path) {
-            Err(error) if error.is_damage() => directory.quarantine_snapshot(stored.header.height)?,
-            result => return Ok((result?, Some(stored.sidecar))),
-        };
-    }
-    Ok((MODEL.build_snapshot(0), None))
-}
-
 impl<'a> Process<'a> {
     pub fn start(simulation: &'a mut Simulation) -> Result<Self> {
         let directory = simulation.open_directory()?;
-        let (snapshot, sidecar) = load_newest_snapshot(&directory)?;
-        let (height, mut config) = (snapshot.header.height, simulation.config.clone());
+        let mut config = simulation.config.clone();
+        let (snapshot, sidecar) = MODEL.load_state(&directory, &mut config)?;
+        let height = snapshot.header.height;
         config.history_store = simulation.objects.as_ref().map(|objects| HistoryStoreConfig {
             serves_reads: simulation.serves_reads,
             ..objects.build_config(simulation.random.random_range(1..12))
@@ -48,7 +30,7 @@ impl<'a> Process<'a> {
         let (log, recovered) = BlockLog::open_for_signer(&directory, height)?;
         let replayable_heights = simulation.check_log(recovered, height)?;
         let hooks = StoreHooks {
-            verify_snapshot: Box::new(|path| read_verified_snapshot(path).map(drop)),
+            verify_snapshot: Box::new(|path| MODEL.read_verified_snapshot(path).map(drop)),
             handle_event: Box::new(drop),
         };
         let stepped =
