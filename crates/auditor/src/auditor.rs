@@ -137,7 +137,8 @@ pub struct UnknownBlock(pub Hash);
 
 struct Undo {
     parent: Head,
-    changes: StateChanges,
+    /// Set before the block completes.
+    changes: Arc<OnceLock<StateChanges>>,
 }
 
 /// A copy of the ledger that executes blocks serially.
@@ -237,7 +238,9 @@ impl Auditor {
         let parent = self.get_head();
         self.history.lock().start_block(self.undo_log.len());
         (self.head_id, self.head) = (block.block_id, Arc::default());
+        let changes = Arc::new(OnceLock::new());
         let applied = AppliedBlock {
+            changes: changes.clone(),
             block: block.clone(),
             receipts,
             global: self.state.global,
@@ -247,7 +250,8 @@ impl Auditor {
             head: self.head.clone(),
             fault: self.fault,
         };
-        let (pending, changes) = PendingBlock::start_tasks(applied, &self.state, &mut self.summaries);
+        let journal = self.state.book_journal.take_writes();
+        let pending = PendingBlock::start_tasks(applied, &self.state, journal, &mut self.summaries);
         self.state.clear_logs();
         self.undo_log.push_back(Undo { parent, changes });
         Ok(pending)
@@ -255,7 +259,7 @@ impl Auditor {
 
     fn revert_changes(&mut self, changes: &StateChanges) {
         self.state.revert_changes(changes);
-        self.commitment.update_tables(&self.state, changes);
+        self.commitment.revert_changes(&self.state, changes);
         self.summaries.update_tables(&self.state, &changes.minor);
         self.history.lock().revert_block();
     }
@@ -271,7 +275,7 @@ impl Auditor {
         let position = self.find_undo_position(block_id)?;
         self.head.wait();
         for undo in self.undo_log.split_off(position).into_iter().rev() {
-            self.revert_changes(&undo.changes);
+            self.revert_changes(undo.changes.wait());
             (self.head_id, self.head) = (undo.parent.block_id, Arc::new(undo.parent.into()));
         }
         Ok(())
@@ -285,7 +289,7 @@ impl Auditor {
     }
 
     pub(crate) fn get_last_changes(&self) -> Option<&StateChanges> {
-        self.undo_log.back().map(|undo| &undo.changes)
+        self.undo_log.back().map(|undo| undo.changes.wait())
     }
 
     /// Enables one bug in the following blocks, or none.

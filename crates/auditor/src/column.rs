@@ -39,6 +39,17 @@ impl<T: Pod> Column<T> {
         Self { heap_items: Vec::new(), memory: None, length: 0, max_length }
     }
 
+    /// Returns zeroed items for random access, which get huge pages as soon as they fill half of one.
+    pub fn create_zeroed(length: usize) -> Self {
+        let (mut column, size_bytes) = (Self::new(length), length * size_of::<T>());
+        column.resize(length);
+        #[cfg(target_os = "linux")]
+        if let Some(memory) = column.memory.as_ref().filter(|_| 2 * size_bytes >= HUGE_PAGE_BYTES) {
+            let _ = memory.advise(memmap2::Advice::HugePage);
+        }
+        column
+    }
+
     /// Truncates, or extends with zeroed items.
     #[inline]
     pub fn try_resize(&mut self, new_length: usize) -> io::Result<()> {

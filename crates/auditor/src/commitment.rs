@@ -3,6 +3,7 @@
 use bytemuck::Pod;
 use parking_lot::Mutex;
 
+use crate::book_copies::BookCopies;
 use crate::column::Column;
 use crate::compact::{CompactColumn, Compactable};
 use crate::extensions::{EXTENSION_TABLES, ExtensionTrees};
@@ -10,10 +11,11 @@ use crate::merkle::{
     DEPTH, Tree, build_column, get_group_length, hash_groups, hash_records, replace_with_parents,
 };
 use crate::records::{Global, Market, Record};
-use crate::state::{Book, MinorChanges, State, StateChanges, Table};
+use crate::segments::SUBTREE_LEVEL_COUNT;
+use crate::state::{MinorChanges, State, StateChanges, Table};
 use crate::table::Storage;
 use crate::validators::Governance;
-use crate::{Hash, ZERO, hash_parts};
+use crate::{Hash, hash_parts};
 
 /// `commit(table)` of the specification.
 pub type Commit = [u8; 36];
@@ -78,7 +80,7 @@ impl TableTree {
         Self::from_records(records, T::MAX_COUNT)
     }
 
-    fn from_records<T: Pod + Sync>(records: &[T], max_count: usize) -> Self {
+    pub fn from_records<T: Pod + Sync>(records: &[T], max_count: usize) -> Self {
         let length = records.len();
         if is_leaf::<T>() {
             return Self {
@@ -148,36 +150,12 @@ impl TableTree {
         self.tree.update_leaves(&self.leaves, changed_indexes)
     }
 
-    pub fn get_length(&self) -> usize {
-        self.length
-    }
-
-    /// Returns the nodes that are `depth` levels below the root, as far as they are above a record.
-    pub fn get_nodes(&self, depth: usize) -> &[Hash] {
-        self.tree.get_nodes(depth)
-    }
-
     pub fn get_commit(&self) -> Commit {
         encode_commit(self.length, self.tree.get_root())
     }
 }
 
-struct BookTrees {
-    seats: TableTree,
-    orders: TableTree,
-}
-
-impl BookTrees {
-    fn from_book(book: &Book) -> Self {
-        Self { seats: TableTree::from_table(&book.seats), orders: TableTree::from_table(&book.orders) }
-    }
-
-    fn compute_leaf(&self, market: &Market) -> Hash {
-        hash_market(market, self.seats.get_commit(), self.orders.get_commit())
-    }
-}
-
-/// The trees of every table but wallets and accounts.
+/// The trees of every table but wallets, accounts and markets.
 pub struct MinorTrees {
     governance_hashes: Option<[Hash; 2]>,
     policies: TableTree,
@@ -185,9 +163,6 @@ pub struct MinorTrees {
     assets: TableTree,
     holds: TableTree,
     extensions: ExtensionTrees,
-    books: Vec<BookTrees>,
-    market_leaves: Vec<Hash>,
-    markets: TableTree,
 }
 
 impl MinorTrees {
@@ -200,38 +175,20 @@ impl MinorTrees {
         self.assets.update_records(&state.assets, &changes.assets.indexes);
         self.holds.update_records(&state.holds, &changes.holds.indexes);
         self.extensions.update_tables(&state.extensions, &changes.extensions);
-        self.books.truncate(state.books.len());
-        self.books.extend(state.books[self.books.len()..].iter().map(BookTrees::from_book));
-        self.market_leaves.resize(state.books.len(), ZERO);
-        for book_changes in &changes.books {
-            let market = book_changes.market as usize;
-            if let Some(trees) = self.books.get_mut(market) {
-                trees.seats.update_records(&state.books[market].seats, &book_changes.seats.indexes);
-                trees.orders.update_records(&state.books[market].orders, &book_changes.orders.indexes);
-                self.market_leaves[market] = trees.compute_leaf(&state.markets[market]);
-            }
-        }
-        let changed_markets: Vec<u32> = changes.books.iter().map(|book| book.market).collect();
-        self.markets.update_records(&self.market_leaves, &changed_markets);
     }
 }
 
-/// The three fields can be updated concurrently.
+/// The fields can be updated concurrently.
 pub struct Commitment {
     pub wallets: Mutex<TableTree>,
     pub accounts: Mutex<TableTree>,
     pub minor: Mutex<MinorTrees>,
+    pub books: Mutex<BookCopies>,
 }
 
 impl Commitment {
     /// `wallets` and `accounts` are the trees of those tables of `state`.
     pub fn from_state(state: &State, wallets: TableTree, accounts: TableTree) -> Self {
-        let books: Vec<BookTrees> = state.books.iter().map(BookTrees::from_book).collect();
-        let market_leaves: Vec<Hash> = books
-            .iter()
-            .zip(state.markets.iter())
-            .map(|(trees, market)| trees.compute_leaf(market))
-            .collect();
         let minor = MinorTrees {
             governance_hashes: state.governance.as_deref().map(Governance::compute_hashes),
             policies: TableTree::from_table(&state.policies),
@@ -239,22 +196,33 @@ impl Commitment {
             assets: TableTree::from_table(&state.assets),
             holds: TableTree::from_table(&state.holds),
             extensions: ExtensionTrees::from_tables(&state.extensions),
-            markets: TableTree::from_records(&market_leaves, Market::MAX_COUNT),
-            books,
-            market_leaves,
         };
-        Self { wallets: wallets.into(), accounts: accounts.into(), minor: minor.into() }
+        Self {
+            wallets: wallets.into(),
+            accounts: accounts.into(),
+            minor: minor.into(),
+            books: BookCopies::from_books(&state.markets, &state.books).into(),
+        }
     }
 
-    /// Follows `state` after `changes` were either applied or reverted.
-    pub fn update_tables(&self, state: &State, changes: &StateChanges) {
+    /// Follows `state` after `changes` were reverted.
+    pub fn revert_changes(&self, state: &State, changes: &StateChanges) {
         self.wallets.lock().update_compact_records(state.wallets.get_storage(), &changes.wallets.indexes);
         self.accounts.lock().update_compact_records(state.accounts.get_storage(), &changes.accounts.indexes);
         self.minor.lock().update_tables(state, &changes.minor);
+        self.books.lock().revert_changes(&changes.minor.markets, &changes.books);
     }
 
-    /// Calls `visit` with the tree of every table outside the books but the market table, and with those of `markets`.
-    pub fn visit_trees(&self, markets: impl Iterator<Item = u32>, mut visit: impl FnMut(Table, &TableTree)) {
+    /// Calls `visit_roots` with the length and the subtree roots of every table outside the books but the market table, and
+    /// of the books of `markets`.
+    pub fn visit_subtree_roots(
+        &self,
+        markets: impl Iterator<Item = u32>,
+        mut visit_roots: impl FnMut(Table, usize, &[Hash]),
+    ) {
+        let mut visit = |table, tree: &TableTree| {
+            visit_roots(table, tree.length, tree.tree.get_nodes(DEPTH - SUBTREE_LEVEL_COUNT))
+        };
         visit(Table::Wallets, &self.wallets.lock());
         visit(Table::Accounts, &self.accounts.lock());
         let minor = self.minor.lock();
@@ -266,20 +234,26 @@ impl Commitment {
             .into_iter()
             .zip(minor.extensions.list_trees())
             .for_each(|(table, tree)| visit(table, tree));
+        let copies = self.books.lock();
         for market in markets {
-            visit(Table::Seats(market), &minor.books[market as usize].seats);
-            visit(Table::Orders(market), &minor.books[market as usize].orders);
+            for (table, tree) in [Table::Seats(market), Table::Orders(market)]
+                .into_iter()
+                .zip(&copies.books[market as usize].trees)
+            {
+                visit_roots(table, tree.get_length(), tree.get_subtree_roots());
+            }
         }
     }
 
     pub fn compute_state_hash(&self, global: &Global) -> Hash {
         let (wallets, accounts, minor) = (self.wallets.lock(), self.accounts.lock(), self.minor.lock());
+        let books = self.books.lock();
         let tables = [
             &*wallets,
             &accounts,
             &minor.assets,
             &minor.holds,
-            &minor.markets,
+            &books.tree,
             &minor.policies,
             &minor.trade_sequences,
         ];

@@ -8,6 +8,7 @@ use rayon::{Scope, ThreadPool, ThreadPoolBuilder};
 use crate::Hash;
 use crate::auditor::{BlockResult, Head};
 use crate::block::CheckedBlock;
+use crate::book_table::BookJournal;
 use crate::commitment::Commitment;
 use crate::fault::Fault;
 use crate::invariants::{
@@ -22,7 +23,7 @@ use crate::state::{State, StateChanges};
 /// about as long as its share of the work.
 const MIN_PARALLEL_RECEIPT_BYTES: usize = 48 << 10;
 
-/// Hashes and checks the payments. On the global pool these tasks would wait behind signature batches.
+/// Hashes and checks the blocks. On the global pool these tasks would wait behind signature batches.
 static HASH_POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
     let builder =
         ThreadPoolBuilder::new().num_threads(3).thread_name(|index| format!("auditor-hash-{index}"));
@@ -34,8 +35,8 @@ type ResultHandler = Box<dyn FnOnce(Result<BlockResult, Violation>) + Send>;
 /// What the tasks of one block have computed so far.
 #[derive(Default)]
 struct Outputs {
-    changes: Option<StateChanges>,
     receipts_hash: Option<Hash>,
+    summary_verdict: Option<Verdict>,
     market_verdict: Option<Verdict>,
     payment_verdict: Option<Verdict>,
     handle_result: Option<ResultHandler>,
@@ -52,6 +53,8 @@ pub(crate) struct AppliedBlock {
     /// Like `commitment`.
     pub history: Arc<Mutex<History>>,
     pub head: Arc<OnceLock<Head>>,
+    /// Set before `head`.
+    pub changes: Arc<OnceLock<StateChanges>>,
     pub fault: Option<Fault>,
 }
 
@@ -69,8 +72,9 @@ impl PendingBlock {
     pub(crate) fn start_tasks(
         applied: AppliedBlock,
         state: &State,
+        journal: BookJournal,
         summaries: &mut Summaries,
-    ) -> (Self, StateChanges) {
+    ) -> Self {
         let completion = Arc::new(Completion { applied, outputs: Mutex::default() });
         let AppliedBlock { ref block, ref receipts, ref commitment, ref history, fault, .. } =
             completion.applied;
@@ -79,8 +83,6 @@ impl PendingBlock {
         let accounts = LazyLock::new(|| Arc::new(state.accounts.collect_changes(&account_writes)));
         let wallets = LazyLock::new(|| Arc::new(state.wallets.list_changes()));
         let minor = LazyLock::new(|| Arc::new(state.list_minor_changes()));
-        let get_changes =
-            || StateChanges { accounts: accounts.clone(), wallets: wallets.clone(), minor: minor.clone() };
         HASH_POOL.in_place_scope(|scope| {
             completion.start_task(scope, || {
                 let groups = commitment
@@ -92,7 +94,7 @@ impl PendingBlock {
             completion.start_task(scope, || {
                 let filter = &mut history.lock().acceptance_filter;
                 let mut excerpt = StateExcerpt::new(state, filter, block, receipts);
-                let StateChanges { wallets, accounts, minor } = get_changes();
+                let (wallets, accounts, minor) = (wallets.clone(), accounts.clone(), minor.clone());
                 excerpt.add_policies(state, filter, &wallets.before, &accounts.after);
                 let payment_logs = ExpectedLogs::new(&state.extensions, &minor.extensions, block, receipts);
                 move |completion| {
@@ -108,7 +110,7 @@ impl PendingBlock {
                     .wallets
                     .lock()
                     .start_compact_update(state.wallets.get_storage(), &wallets.indexes);
-                commitment.minor.lock().update_tables(state, &minor);
+
                 |completion| {
                     completion.applied.commitment.wallets.lock().finish_update(groups);
                     let hash = completion.applied.receipts.compute_hash();
@@ -116,13 +118,21 @@ impl PendingBlock {
                 }
             });
             // These read what the programs have left in this core's cache.
-            let execution = Execution { state, changes: &minor, block, receipts, fault };
-            let market_verdict = execution.check_markets(summaries);
-            let verdict = merge_verdicts([execution.check_totals(&accounts), market_verdict]);
+            commitment.minor.lock().update_tables(state, &minor);
+            let verdict =
+                Execution { state, changes: &minor, block, receipts, fault }.check_summaries(summaries);
+            completion.outputs.lock().summary_verdict = Some(verdict);
+        });
+        let (wallets, accounts, minor) = (wallets.clone(), accounts.clone(), minor.clone());
+        completion.spawn_task(move |completion| {
+            let AppliedBlock { block, receipts, commitment, changes, .. } = &completion.applied;
+            let execution = Execution { state: &*accounts, changes: &minor, block, receipts, fault };
+            let (books, verdict) =
+                commitment.books.lock().apply_block(&journal, execution, completion.is_parallel());
+            changes.get_or_init(|| StateChanges { wallets, accounts, minor, books: books.into() });
             completion.outputs.lock().market_verdict = Some(verdict);
         });
-        completion.outputs.lock().changes = Some(get_changes());
-        (Self(completion), get_changes())
+        Self(completion)
     }
 
     /// Passes the result to `handle_result`, on any thread and before the result of the next block. That function must
@@ -133,27 +143,37 @@ impl PendingBlock {
 }
 
 impl Completion {
+    fn is_parallel(&self) -> bool {
+        self.applied.receipts.bytes.len() >= MIN_PARALLEL_RECEIPT_BYTES
+    }
+
+    /// Runs `task`, which reads no state. Nothing waits for it but the next block's tasks.
+    fn spawn_task(self: &Arc<Self>, task: impl FnOnce(&Self) + Send + 'static) {
+        if !self.is_parallel() {
+            return task(self);
+        }
+        let completion = self.clone();
+        HASH_POOL.spawn(move || task(&completion));
+    }
+
     /// Runs `read_state` within `scope`, and then the function that it returns, for which `scope` does not wait.
     fn start_task<'scope, F: FnOnce(&Self) + Send + 'static>(
         self: &Arc<Self>,
         scope: &Scope<'scope>,
         read_state: impl FnOnce() -> F + Send + 'scope,
     ) {
-        if self.applied.receipts.bytes.len() < MIN_PARALLEL_RECEIPT_BYTES {
+        if !self.is_parallel() {
             return read_state()(self);
         }
         let completion = self.clone();
-        scope.spawn(|_| {
-            let finish_task = read_state();
-            HASH_POOL.spawn(move || finish_task(&completion));
-        });
+        scope.spawn(move |_| completion.spawn_task(read_state()));
     }
 }
 
 impl Drop for Completion {
     fn drop(&mut self) {
         let Outputs {
-            changes: Some(changes),
+            summary_verdict: Some(summary_verdict),
             receipts_hash: Some(receipts_hash),
             market_verdict: Some(market_verdict),
             payment_verdict: Some(payment_verdict),
@@ -163,7 +183,8 @@ impl Drop for Completion {
             // A task has panicked.
             return;
         };
-        let AppliedBlock { block, receipts, global, parent, commitment, .. } = &mut self.applied;
+        let AppliedBlock { block, receipts, global, parent, commitment, changes, .. } = &mut self.applied;
+        let changes = changes.get().expect("the markets' task has set them").clone();
         let head = Head {
             chain_id: parent.chain_id,
             slot: block.header.slot,
@@ -174,7 +195,8 @@ impl Drop for Completion {
             receipts_hash,
         };
         if let Some(handle_result) = handle_result {
-            let verdict = merge_verdicts([market_verdict, payment_verdict]).map_err(|violation| *violation);
+            let verdict = merge_verdicts([summary_verdict, market_verdict, payment_verdict])
+                .map_err(|violation| *violation);
             let subtrees = SubtreeRoots::from_commitment(commitment, &changes);
             let receipts = std::mem::take(receipts);
             handle_result(verdict.map(|()| BlockResult::new(head, receipts, changes, *global, subtrees)));

@@ -16,7 +16,7 @@ use crate::{Hash, ZERO};
 
 pub const DEPTH: usize = 16;
 /// Inputs per call of `hash_many`: a multiple of every SIMD width.
-const BATCH_LENGTH: usize = 16;
+pub const BATCH_LENGTH: usize = 16;
 /// The padded records of a group.
 const GROUP_BYTES: usize = 512;
 /// Nodes per task of a full build.
@@ -24,7 +24,7 @@ const TASK_LENGTH: usize = 16_384;
 
 /// Returns the hash of each of at most `BATCH_LENGTH` inputs, or `ZERO` for an input that is all zero.
 #[inline]
-fn hash_batch<const N: usize>(inputs: &[&[u8; N]]) -> [Hash; BATCH_LENGTH] {
+pub fn hash_batch<const N: usize>(inputs: &[&[u8; N]]) -> [Hash; BATCH_LENGTH] {
     let mut outputs = [ZERO; BATCH_LENGTH];
     KERNELS.tree_nodes.hash_many(
         inputs,

@@ -1,24 +1,35 @@
 //! The programs' index from a wallet and a payment id to the latest retained record of that id.
 
-use std::hash::{BuildHasher, RandomState};
+use std::hash::{BuildHasher, Hasher, RandomState};
 use std::sync::LazyLock;
 
-use hashbrown::HashTable;
+use bytemuck::{Pod, Zeroable};
 
 use crate::extensions::Extensions;
-use crate::records::{PaymentPage, ShortHash};
-
-/// A table that grows moves only its own entries, which takes under a millisecond at the default capacity.
-const SHARD_COUNT: usize = 1024;
+use crate::prefetch::PREFETCH_LENGTH;
+use crate::probe_table::{ShardedTable, TableEntry};
+use crate::records::{PaymentPage, PaymentRecord, ShortHash};
 
 /// Random, because clients choose the ids.
 static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
 
 /// The records hold the keys, and the hash lets a table grow without reading them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
 struct Entry {
     hash: u32,
-    record_index: u32,
+    /// The record's table index plus 1.
+    record_number: u32,
+}
+
+impl TableEntry for Entry {
+    fn get_hash(&self) -> u32 {
+        self.hash
+    }
+
+    fn is_free(&self) -> bool {
+        self.record_number == 0
+    }
 }
 
 /// An insertion or a removal.
@@ -40,58 +51,73 @@ impl PaymentKey {
         let mut bytes = [0; 24];
         bytes[..20].copy_from_slice(&payment_id);
         bytes[20..].copy_from_slice(&wallet.to_le_bytes());
-        Self { wallet, payment_id, hash: HASHER.hash_one(bytemuck::cast::<_, [u64; 3]>(bytes)) as u32 }
+        let mut hasher = HASHER.build_hasher();
+        hasher.write(&bytes);
+        Self { wallet, payment_id, hash: hasher.finish() as u32 }
+    }
+
+    fn create_entry(&self, record_index: u32) -> Entry {
+        Entry { hash: self.hash, record_number: record_index + 1 }
     }
 }
 
-/// `HashTable` uses the lowest and the highest bits, which must not be those that select the shard.
-fn widen_hash(hash: u32) -> u64 {
-    u64::from(hash / SHARD_COUNT as u32) | u64::from(hash) << 32
-}
-
 pub struct PaymentIndex {
-    shards: Vec<HashTable<Entry>>,
+    table: ShardedTable<Entry>,
     /// The changes since the start of the block.
     pub log: Vec<IndexChange>,
 }
 
 impl PaymentIndex {
     pub fn create_empty() -> Self {
-        Self { shards: vec![HashTable::new(); SHARD_COUNT], log: Vec::new() }
+        Self { table: ShardedTable::default(), log: Vec::new() }
     }
 
     pub fn from_tables(tables: &Extensions) -> Self {
         let mut index = Self::create_empty();
-        for (wallet, record_index, record) in tables.iter_retained_records() {
-            let key = PaymentKey::new(wallet, record.payment_id);
-            if let Some(earlier_index) = index.find_record(tables, &key) {
-                index.remove_record(&key, earlier_index);
+        let (mut records, mut chunk) = (tables.iter_retained_records().peekable(), Vec::new());
+        while records.peek().is_some() {
+            let prefetch_record = |(wallet, record_index, record): (u32, u32, &PaymentRecord)| {
+                (index.prefetch_key(wallet, record.payment_id), record_index)
+            };
+            chunk.extend(records.by_ref().take(PREFETCH_LENGTH).map(prefetch_record));
+            for (key, record_index) in chunk.drain(..) {
+                if let Some(earlier_index) = index.find_record(tables, &key) {
+                    index.remove_record(&key, earlier_index);
+                }
+                index.insert_record(&key, record_index);
             }
-            index.insert_record(&key, record_index);
             index.log.clear();
         }
         index
     }
 
+    /// Returns the key of an id that is about to be looked up, inserted or removed.
+    #[inline]
+    pub fn prefetch_key(&self, wallet: u32, payment_id: ShortHash) -> PaymentKey {
+        let key = PaymentKey::new(wallet, payment_id);
+        self.table.get_shard(key.hash).prefetch_slot(key.hash);
+        key
+    }
+
     /// Returns the table index of the latest retained record with `key`.
     pub fn find_record(&self, tables: &Extensions, key: &PaymentKey) -> Option<u32> {
-        let is_match = |&Entry { hash, record_index }: &Entry| {
-            hash == key.hash
-                && tables.payment_records[record_index as usize].payment_id == key.payment_id
-                && tables.payment_pages[(record_index / PaymentPage::LENGTH) as usize].wallet == key.wallet
+        let is_match = |entry: &Entry| {
+            let index = entry.record_number - 1;
+            entry.hash == key.hash
+                && tables.payment_records[index as usize].payment_id == key.payment_id
+                && tables.payment_pages[(index / PaymentPage::LENGTH) as usize].wallet == key.wallet
         };
-        let shard = &self.shards[key.hash as usize % SHARD_COUNT];
-        shard.find(widen_hash(key.hash), is_match).map(|entry| entry.record_index)
+        self.table.get_shard(key.hash).find_entry(key.hash, is_match).map(|entry| entry.record_number - 1)
     }
 
     /// The index must have no record with `key`.
     pub fn insert_record(&mut self, key: &PaymentKey, record_index: u32) {
-        self.log_change(IndexChange { entry: Entry { hash: key.hash, record_index }, is_insertion: true });
+        self.log_change(IndexChange { entry: key.create_entry(record_index), is_insertion: true });
     }
 
     /// Does nothing if a later record with `key` has replaced the one at `record_index`.
     pub fn remove_record(&mut self, key: &PaymentKey, record_index: u32) {
-        self.log_change(IndexChange { entry: Entry { hash: key.hash, record_index }, is_insertion: false });
+        self.log_change(IndexChange { entry: key.create_entry(record_index), is_insertion: false });
     }
 
     fn log_change(&mut self, change: IndexChange) {
@@ -102,12 +128,12 @@ impl PaymentIndex {
 
     /// Returns whether the index changed.
     fn apply_change(&mut self, IndexChange { entry, is_insertion }: IndexChange) -> bool {
-        let (shard, hash) = (&mut self.shards[entry.hash as usize % SHARD_COUNT], widen_hash(entry.hash));
+        let shard = self.table.get_shard_mut(entry.hash);
         if is_insertion {
-            shard.insert_unique(hash, entry, |entry| widen_hash(entry.hash));
+            shard.insert(entry);
             return true;
         }
-        shard.find_entry(hash, |other| *other == entry).map(|found| found.remove()).is_ok()
+        shard.remove(entry.hash, |other| *other == entry)
     }
 
     /// Undoes the latest block that has not been undone, whose log was `changes`.

@@ -5,6 +5,7 @@ use bytemuck::{Pod, Zeroable};
 
 use crate::Hash;
 pub use crate::deadline::Deadline;
+use crate::message_hash::hash_keyed_block;
 
 pub const NONE: u32 = u32::MAX;
 pub const BUY: u8 = 0;
@@ -497,7 +498,7 @@ impl PaymentRecord {
     pub fn advance_chain(&self, chain_value: &ShortHash) -> ShortHash {
         let mut key = [0; 32];
         key[..20].copy_from_slice(chain_value);
-        truncate_hash(blake3::keyed_hash(&key, bytemuck::bytes_of(self)).as_bytes())
+        truncate_hash(&hash_keyed_block(&key, bytemuck::cast_ref(self)))
     }
 }
 

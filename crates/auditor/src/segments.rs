@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytemuck::Pod;
 
-use crate::commitment::{Commit, Commitment, TableTree, encode_commit, hash_market, hash_state};
+use crate::commitment::{Commit, Commitment, encode_commit, hash_market, hash_state};
 use crate::extensions::EXTENSION_TABLES;
 use crate::merkle::{DEPTH, compute_root, hash_records};
 use crate::records::{Global, MAX_MARKETS, Market};
@@ -183,10 +183,10 @@ impl SubtreeRoots {
     /// Lists every table outside the books, and the books that have `changes`. `commitment` has been updated with those.
     pub(crate) fn from_commitment(commitment: &Commitment, changes: &StateChanges) -> Self {
         let mut listed = Self::default();
-        let markets = changes.minor.books.iter().map(|book| book.market);
-        commitment.visit_trees(markets, |table, tree: &TableTree| {
-            listed.tables.push((table.get_number(), tree.get_length() as u32));
-            listed.roots.extend_from_slice(tree.get_nodes(DEPTH - SUBTREE_LEVEL_COUNT));
+        let markets = changes.books.iter().map(|book| book.market);
+        commitment.visit_subtree_roots(markets, |table, length, roots| {
+            listed.tables.push((table.get_number(), length as u32));
+            listed.roots.extend_from_slice(roots);
         });
         listed
     }

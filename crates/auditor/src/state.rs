@@ -8,15 +8,13 @@ use bytemuck::Pod;
 
 use crate::Hash;
 use crate::acceptance_filter::AcceptanceFilter;
-use crate::column::Column;
+use crate::book_table::{Book, BookJournal};
 use crate::compact::CompactColumn;
 use crate::extensions::{ExtensionChanges, Extensions};
 use crate::genesis::GenesisValidators;
-use crate::indexes::{Counts, HoldIndex, OrderIndex, SeatIndex, TradeSequenceIndex, iter_payer_wallets};
+use crate::indexes::{Counts, HoldIndex, TradeSequenceIndex, iter_payer_wallets};
 use crate::payment_index::{IndexChange, PaymentIndex};
-use crate::records::{
-    Account, Asset, Global, Hold, Market, Order, Policy, Record, Seat, TradeSequence, Wallet,
-};
+use crate::records::{Account, Asset, Global, Hold, Market, Order, Policy, Seat, TradeSequence, Wallet};
 use crate::table::{Changes, CompactTable, LoggedTable, Storage};
 use crate::validators::Governance;
 
@@ -128,22 +126,6 @@ impl<'a> TableChanges<'a> {
     }
 }
 
-/// The seats and orders of one market.
-pub struct Book {
-    pub seats: LoggedTable<Seat, SeatIndex>,
-    pub orders: LoggedTable<Order, OrderIndex>,
-}
-
-impl Book {
-    pub fn create_empty() -> Self {
-        Self::new(Column::new(Seat::MAX_COUNT), Column::new(Order::MAX_COUNT))
-    }
-
-    pub fn new(seats: Column<Seat>, orders: Column<Order>) -> Self {
-        Self { seats: LoggedTable::new(seats), orders: LoggedTable::new(orders) }
-    }
-}
-
 pub struct State {
     pub chain_id: Hash,
     pub genesis: Option<Arc<GenesisValidators>>,
@@ -163,6 +145,7 @@ pub struct State {
     pub markets: LoggedTable<Market>,
     /// One per market.
     pub books: Vec<Book>,
+    pub book_journal: BookJournal,
     pub extensions: Extensions,
     pub payment_index: PaymentIndex,
     pub acceptance_filter: AcceptanceFilter,
@@ -175,14 +158,23 @@ pub struct BookChanges {
     pub orders: Changes<Order>,
 }
 
+impl BookChanges {
+    /// Returns those of the seats and of the orders.
+    pub fn get_indexes(&self) -> [&[u32]; 2] {
+        [&self.seats.indexes, &self.orders.indexes]
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StateChanges {
     pub wallets: Arc<Changes<Wallet>>,
     pub accounts: Arc<Changes<Account>>,
     pub minor: Arc<MinorChanges>,
+    /// One for each market whose record, seats or orders were written, by ascending id.
+    pub books: Arc<Vec<BookChanges>>,
 }
 
-/// The changes to everything but wallets and accounts.
+/// The changes to everything but wallets, accounts, seats and orders.
 #[derive(Debug, PartialEq, Eq)]
 pub struct MinorChanges {
     /// Before and after the block.
@@ -192,8 +184,7 @@ pub struct MinorChanges {
     pub assets: Changes<Asset>,
     pub holds: Changes<Hold>,
     pub markets: Changes<Market>,
-    /// One for each market whose record, seats or orders changed, by ascending id.
-    pub books: Vec<BookChanges>,
+
     pub extensions: ExtensionChanges,
     pub payment_index: Vec<IndexChange>,
 }
@@ -208,31 +199,24 @@ impl State {
         self.trade_sequences.get_lookup().by_wallet.get(&wallet).copied()
     }
 
+    /// `market` exists.
+    #[cfg(test)]
+    pub fn edit_book(&mut self, market: u32) -> crate::book_table::BookWriter<'_> {
+        crate::book_table::BookWriter::new(market, &mut self.books, &mut self.book_journal)
+    }
+
     fn get_settings(&self) -> Settings {
         Settings { min_fee: self.global.min_fee, governance: self.governance.clone() }
     }
 
     pub fn list_minor_changes(&self) -> MinorChanges {
-        let markets = self.markets.list_changes();
-        let mut books = Vec::new();
-        for (market, book) in (0..).zip(&self.books) {
-            let write_count = book.seats.get_log_length() + book.orders.get_log_length();
-            if write_count > 0 || markets.indexes.binary_search(&market).is_ok() {
-                books.push(BookChanges {
-                    market,
-                    seats: book.seats.list_changes(),
-                    orders: book.orders.list_changes(),
-                });
-            }
-        }
         MinorChanges {
             settings: [self.old_settings.clone(), self.get_settings()],
             policies: self.policies.list_changes(),
             trade_sequences: self.trade_sequences.list_changes(),
             assets: self.assets.list_changes(),
             holds: self.holds.list_changes(),
-            markets,
-            books,
+            markets: self.markets.list_changes(),
             extensions: self.extensions.list_changes(),
             payment_index: self.payment_index.log.clone(),
         }
@@ -250,10 +234,6 @@ impl State {
         self.markets.clear_log();
         self.extensions.clear_logs();
         self.payment_index.log.clear();
-        for book in &mut self.books {
-            book.seats.clear_log();
-            book.orders.clear_log();
-        }
     }
 
     pub fn revert_changes(&mut self, changes: &StateChanges) {
@@ -274,7 +254,7 @@ impl State {
         self.markets.revert_changes(&changes.minor.markets);
         self.extensions.revert_changes(&changes.minor.extensions);
         self.payment_index.revert_changes(&changes.minor.payment_index);
-        for book_changes in &changes.minor.books {
+        for book_changes in changes.books.iter() {
             let book = &mut self.books[book_changes.market as usize];
             book.seats.revert_changes(&book_changes.seats);
             book.orders.revert_changes(&book_changes.orders);
@@ -354,7 +334,7 @@ impl StateChanges {
             TableChanges::new(Table::Policies, &self.minor.policies),
             TableChanges::new(Table::TradeSequences, &self.minor.trade_sequences),
         ];
-        let book_tables = self.minor.books.iter().flat_map(|BookChanges { market, seats, orders }| {
+        let book_tables = self.books.iter().flat_map(|BookChanges { market, seats, orders }| {
             [
                 TableChanges::new(Table::Seats(*market), seats),
                 TableChanges::new(Table::Orders(*market), orders),
@@ -365,14 +345,5 @@ impl StateChanges {
             .chain(self.minor.extensions.list_tables())
             .chain(book_tables)
             .filter(|changes| !changes.indexes.is_empty())
-    }
-}
-
-impl MinorChanges {
-    pub fn find_book(&self, market: u32) -> Option<&BookChanges> {
-        self.books
-            .binary_search_by_key(&market, |book| book.market)
-            .ok()
-            .map(|position| &self.books[position])
     }
 }

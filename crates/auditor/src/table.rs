@@ -1,6 +1,7 @@
 //! A table of records with a write log and a derived index. All writes go through it, so the undo data and the
 //! invariant checks see every change that a program makes.
 
+use std::marker::PhantomData;
 use std::ops::Deref;
 
 use bytemuck::Pod;
@@ -77,6 +78,10 @@ pub struct Changes<T> {
 }
 
 impl<T: Pod> Changes<T> {
+    pub fn get_new_length(&self) -> u32 {
+        self.indexes.last().map_or(0, |index| index + 1).max(self.old_length)
+    }
+
     /// Returns the value before the block of the record at `index`. `records` are the table after the block.
     pub fn find_prior_record(&self, records: &[T], index: u32) -> Option<T> {
         match self.indexes.binary_search(&index) {
@@ -112,53 +117,23 @@ fn gather_records<T>(
     values
 }
 
-pub type CompactTable<T> = LoggedTable<T, (), CompactColumn<T>>;
-
-pub struct LoggedTable<T, I = (), S = Column<T>> {
+/// Records and an index that follows them.
+pub struct IndexedTable<T, I, S = Column<T>> {
     records: S,
     lookup: I,
-    /// The overwritten values, in write order, since the last `clear_log`. Of consecutive writes to one record,
-    /// only the first is logged, unless the savepoint lies between them.
-    log: Vec<T>,
-    /// The index of each record in `log`. One list of pairs would misalign the records, which stalls their copies.
-    log_indexes: Vec<u32>,
-    /// A length of `log`.
-    savepoint: usize,
-    /// The length of `records` at the savepoint.
-    savepoint_length: usize,
-    old_length: u32,
+    record_type: PhantomData<T>,
 }
 
-impl<T: Pod, I> LoggedTable<T, I> {
-    #[inline]
-    pub fn find_record(&self, index: u32) -> Option<&T> {
-        self.records.get(index as usize)
-    }
-}
-
-impl<T: Compactable> CompactTable<T> {
-    pub fn iter_records(&self) -> impl ExactSizeIterator<Item = T> {
-        self.records.iter_records()
-    }
-}
-
-impl<T: Pod, I: Index<T>, S: Storage<T>> LoggedTable<T, I, S> {
+impl<T: Pod, I: Index<T>, S: Storage<T>> IndexedTable<T, I, S> {
     pub fn new(records: S) -> Self {
         let mut lookup = I::default();
         for index in 0..records.get_length() {
             lookup.insert(index as u32, &records.get_record(index));
         }
-        Self {
-            old_length: records.get_length() as u32,
-            records,
-            lookup,
-            log: Vec::new(),
-            log_indexes: Vec::new(),
-            savepoint: 0,
-            savepoint_length: 0,
-        }
+        Self { records, lookup, record_type: PhantomData }
     }
 
+    #[inline]
     pub fn get_lookup(&self) -> &I {
         &self.lookup
     }
@@ -168,36 +143,9 @@ impl<T: Pod, I: Index<T>, S: Storage<T>> LoggedTable<T, I, S> {
         &mut self.lookup
     }
 
-    #[inline]
-    pub fn get_storage(&self) -> &S {
-        &self.records
-    }
-
-    #[inline]
-    pub fn get_length(&self) -> usize {
-        self.records.get_length()
-    }
-
-    /// Returns a copy of a record that exists.
     #[inline(always)]
-    pub fn get_record(&self, index: u32) -> T {
-        self.records.get_record(index as usize)
-    }
-
-    /// Returns a copy of the record at `index`, if that exists.
-    #[inline(always)]
-    pub fn copy_record(&self, index: u32) -> Option<T> {
-        if (index as usize) < self.get_length() { Some(self.get_record(index)) } else { None }
-    }
-
-    /// Changes an existing record and returns what `change` returns.
-    #[inline]
     pub fn update_record<R>(&mut self, index: u32, change: impl FnOnce(&mut T) -> R) -> R {
         self.records.update_record(index as usize, |record| {
-            if self.log_indexes[self.savepoint..].last() != Some(&index) {
-                self.log_indexes.push(index);
-                self.log.extend_from_slice(std::slice::from_ref(record));
-            }
             let old = *record;
             let output = change(record);
             if !I::has_same_keys(&old, record) {
@@ -213,9 +161,130 @@ impl<T: Pod, I: Index<T>, S: Storage<T>> LoggedTable<T, I, S> {
         self.records.set_length(index + 1);
         self.records.update_record(index, |zeroed| *zeroed = record);
         self.lookup.insert(index as u32, &record);
-        self.log.push(T::zeroed());
-        self.log_indexes.push(index as u32);
         index as u32
+    }
+
+    pub fn truncate_records(&mut self, length: usize) {
+        for index in length..self.records.get_length() {
+            self.lookup.remove(index as u32, &self.records.get_record(index));
+        }
+        self.records.set_length(length);
+    }
+
+    /// Undoes the latest block that has not been undone.
+    pub fn revert_changes(&mut self, changes: &Changes<T>) {
+        // A key may have moved between records, so all removals precede all insertions.
+        for &index in &changes.indexes {
+            self.lookup.remove(index, &self.records.get_record(index as usize));
+        }
+        self.records.set_length(changes.old_length as usize);
+        for (&index, before) in changes.indexes.iter().zip(&changes.before) {
+            if index < changes.old_length {
+                self.records.update_record(index as usize, |record| *record = *before);
+                self.lookup.insert(index, before);
+            }
+        }
+    }
+}
+
+impl<T: Pod, I> Deref for IndexedTable<T, I> {
+    type Target = [T];
+
+    #[inline]
+    fn deref(&self) -> &[T] {
+        &self.records
+    }
+}
+
+pub type CompactTable<T> = LoggedTable<T, (), CompactColumn<T>>;
+
+pub struct LoggedTable<T, I = (), S = Column<T>> {
+    table: IndexedTable<T, I, S>,
+    /// The overwritten values, in write order, since the last `clear_log`. Of consecutive writes to one record,
+    /// only the first is logged, unless the savepoint lies between them.
+    log: Vec<T>,
+    /// The index of each record in `log`. One list of pairs would misalign the records, which stalls their copies.
+    log_indexes: Vec<u32>,
+    /// A length of `log`.
+    savepoint: usize,
+    /// The length of the table at the savepoint.
+    savepoint_length: usize,
+    old_length: u32,
+}
+
+impl<T: Pod, I> LoggedTable<T, I> {
+    #[inline]
+    pub fn find_record(&self, index: u32) -> Option<&T> {
+        self.table.records.get(index as usize)
+    }
+}
+
+impl<T: Compactable> CompactTable<T> {
+    pub fn iter_records(&self) -> impl ExactSizeIterator<Item = T> {
+        self.table.records.iter_records()
+    }
+}
+
+impl<T: Pod, I: Index<T>, S: Storage<T>> LoggedTable<T, I, S> {
+    pub fn new(records: S) -> Self {
+        Self {
+            old_length: records.get_length() as u32,
+            table: IndexedTable::new(records),
+            log: Vec::new(),
+            log_indexes: Vec::new(),
+            savepoint: 0,
+            savepoint_length: 0,
+        }
+    }
+
+    pub fn get_lookup(&self) -> &I {
+        &self.table.lookup
+    }
+
+    #[cfg(test)]
+    pub fn get_lookup_mut(&mut self) -> &mut I {
+        &mut self.table.lookup
+    }
+
+    #[inline]
+    pub fn get_storage(&self) -> &S {
+        &self.table.records
+    }
+
+    #[inline]
+    pub fn get_length(&self) -> usize {
+        self.table.records.get_length()
+    }
+
+    /// Returns a copy of a record that exists.
+    #[inline(always)]
+    pub fn get_record(&self, index: u32) -> T {
+        self.table.records.get_record(index as usize)
+    }
+
+    /// Returns a copy of the record at `index`, if that exists.
+    #[inline(always)]
+    pub fn copy_record(&self, index: u32) -> Option<T> {
+        if (index as usize) < self.get_length() { Some(self.get_record(index)) } else { None }
+    }
+
+    /// Changes an existing record and returns what `change` returns.
+    #[inline]
+    pub fn update_record<R>(&mut self, index: u32, change: impl FnOnce(&mut T) -> R) -> R {
+        self.table.update_record(index, |record| {
+            if self.log_indexes[self.savepoint..].last() != Some(&index) {
+                self.log_indexes.push(index);
+                self.log.extend_from_slice(std::slice::from_ref(record));
+            }
+            change(record)
+        })
+    }
+
+    pub fn append_record(&mut self, record: T) -> u32 {
+        let index = self.table.append_record(record);
+        self.log.push(T::zeroed());
+        self.log_indexes.push(index);
+        index
     }
 
     /// Writes `record` at `index`, or appends it if that is `None`. Returns its index.
@@ -223,10 +292,6 @@ impl<T: Pod, I: Index<T>, S: Storage<T>> LoggedTable<T, I, S> {
         let Some(index) = index else { return self.append_record(record) };
         self.update_record(index, |stored| *stored = record);
         index
-    }
-
-    pub fn get_log_length(&self) -> usize {
-        self.log.len()
     }
 
     pub fn list_writes(&self) -> Writes {
@@ -258,8 +323,8 @@ impl<T: Pod, I: Index<T>, S: Storage<T>> LoggedTable<T, I, S> {
             ),
             after: gather_records(
                 &writes.indexes,
-                |index| self.records.prefetch_record(index),
-                |index| self.records.get_record(index),
+                |index| self.table.records.prefetch_record(index),
+                |index| self.table.records.get_record(index),
             ),
         }
     }
@@ -272,23 +337,13 @@ impl<T: Pod, I: Index<T>, S: Storage<T>> LoggedTable<T, I, S> {
     pub fn clear_log(&mut self) {
         self.log.clear();
         self.log_indexes.clear();
-        (self.savepoint, self.old_length) = (0, self.records.get_length() as u32);
+        (self.savepoint, self.old_length) = (0, self.table.records.get_length() as u32);
     }
 
     /// Undoes the latest block that has not been undone.
     pub fn revert_changes(&mut self, changes: &Changes<T>) {
-        // A key may have moved between records, so all removals precede all insertions.
-        for &index in &changes.indexes {
-            self.lookup.remove(index, &self.records.get_record(index as usize));
-        }
-        self.records.set_length(changes.old_length as usize);
+        self.table.revert_changes(changes);
         self.old_length = changes.old_length;
-        for (&index, before) in changes.indexes.iter().zip(&changes.before) {
-            if index < changes.old_length {
-                self.records.update_record(index as usize, |record| *record = *before);
-                self.lookup.insert(index, before);
-            }
-        }
     }
 }
 
@@ -301,14 +356,11 @@ pub trait Revertible {
 
 impl<T: Pod, I: Index<T>, S: Storage<T>> Revertible for LoggedTable<T, I, S> {
     fn set_savepoint(&mut self) {
-        (self.savepoint, self.savepoint_length) = (self.log.len(), self.records.get_length());
+        (self.savepoint, self.savepoint_length) = (self.log.len(), self.table.records.get_length());
     }
 
     fn revert_to_savepoint(&mut self) {
-        for index in self.savepoint_length..self.records.get_length() {
-            self.lookup.remove(index as u32, &self.records.get_record(index));
-        }
-        self.records.set_length(self.savepoint_length);
+        self.table.truncate_records(self.savepoint_length);
         let (indexes, old_records) =
             (self.log_indexes.split_off(self.savepoint), self.log.split_off(self.savepoint));
         for (index, old) in indexes.into_iter().zip(old_records).rev() {
@@ -326,6 +378,6 @@ impl<T: Pod, I> Deref for LoggedTable<T, I> {
 
     #[inline]
     fn deref(&self) -> &[T] {
-        &self.records
+        &self.table.records
     }
 }

@@ -6,8 +6,9 @@ use foldhash::HashMap;
 
 use super::deadlines::{is_past, is_reached};
 use super::priority::{Assertions, Rank};
-use super::{Execution, Summaries, Verdict, ensure_invariant, violate_invariant};
+use super::{Execution, MarketExcerpt, Verdict, ensure_invariant, violate_invariant};
 use crate::block::BlockHeader;
+use crate::book_copies::BookCopy;
 use crate::events::OrderEvent;
 use crate::records::{BUY, Deadline, Market, Order, SELL, Seat, is_vacant};
 use crate::rules::Rules;
@@ -67,8 +68,10 @@ struct RestingOrder {
 }
 
 pub struct ExpectedBook<'a> {
-    execution: Execution<'a>,
-    changes: Option<&'a BookChanges>,
+    execution: Execution<'a, &'a MarketExcerpt<'a>>,
+    /// After the block.
+    copy: &'a BookCopy,
+    changes: &'a BookChanges,
     pub id: u32,
     pub market: Market,
     seats: HashMap<u32, ExpectedSeat>,
@@ -79,41 +82,40 @@ pub struct ExpectedBook<'a> {
 }
 
 impl<'a> ExpectedBook<'a> {
-    pub fn new(execution: Execution<'a>, id: u32) -> Verdict<Self> {
-        let Some(mut market) = execution.state.markets.find_record(id).copied() else {
-            violate_invariant!(7, "market {id} does not exist");
-        };
+    pub fn new(
+        execution: Execution<'a, &'a MarketExcerpt<'a>>,
+        copy: &'a BookCopy,
+        changes: &'a BookChanges,
+    ) -> Verdict<Self> {
+        let (id, mut market) = (changes.market, execution.state.markets[changes.market as usize]);
         if let Ok(position) = execution.changes.markets.indexes.binary_search(&id) {
             let is_new = id >= execution.changes.markets.old_length;
             market =
                 if is_new { market.get_initial_record() } else { execution.changes.markets.before[position] };
         }
-        let changes = execution.changes.find_book(id);
         let (mut seats, mut orders) = (HashMap::default(), HashMap::default());
-        if let Some(changes) = changes {
-            seats.reserve(changes.seats.indexes.len());
-            for (index, before, after) in changes.seats.iter_pairs() {
-                let exists = index < changes.seats.old_length;
-                let keeps_owner = !exists || before.wallet == after.wallet;
-                let is_unique = seats
-                    .insert(after.wallet, ExpectedSeat { exists, ..ExpectedSeat::new(index, before) })
-                    .is_none();
-                ensure_invariant!(5, keeps_owner && is_unique, "a seat changed from {before:?} to {after:?}");
-            }
-            orders.reserve(2 * changes.orders.indexes.len());
-            for &order in changes.orders.before.iter().filter(|order| !is_vacant(*order)) {
-                orders.insert(
-                    (order.wallet, order.client_order_id),
-                    RestingOrder { order, first_assertion: 0 },
-                );
-            }
+        seats.reserve(changes.seats.indexes.len());
+        for (index, before, after) in changes.seats.iter_pairs() {
+            let exists = index < changes.seats.old_length;
+            let is_owner = if exists {
+                before.wallet == after.wallet
+            } else {
+                copy.find_seat(after.wallet) == Some(index)
+            };
+            let is_unique = seats
+                .insert(after.wallet, ExpectedSeat { exists, ..ExpectedSeat::new(index, before) })
+                .is_none();
+            ensure_invariant!(5, is_owner && is_unique, "a seat changed from {before:?} to {after:?}");
         }
-        let written_orders =
-            changes.iter().flat_map(|changes| &changes.orders.after).filter(|order| !is_vacant(*order));
-        let order_count = execution.state.books[id as usize].orders.get_lookup().count_orders();
-        let unwritten_order_count = order_count.saturating_sub(written_orders.count());
+        orders.reserve(2 * changes.orders.indexes.len());
+        for &order in changes.orders.before.iter().filter(|order| !is_vacant(*order)) {
+            orders.insert((order.wallet, order.client_order_id), RestingOrder { order, first_assertion: 0 });
+        }
+        let unwritten_order_count =
+            copy.order_count - changes.orders.after.iter().filter(|order| !is_vacant(*order)).count();
         Ok(Self {
             execution,
+            copy,
             changes,
             id,
             market,
@@ -129,9 +131,8 @@ impl<'a> ExpectedBook<'a> {
         Some(match self.seats.entry(wallet) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
-                let seats = &self.execution.state.books[self.id as usize].seats;
-                let index = *seats.get_lookup().by_wallet.get(&wallet)?;
-                entry.insert(ExpectedSeat::new(index, seats.find_record(index)?))
+                let index = self.copy.find_seat(wallet)?;
+                entry.insert(ExpectedSeat::new(index, self.copy.seats.get(index as usize)?))
             }
         })
     }
@@ -161,19 +162,10 @@ impl<'a> ExpectedBook<'a> {
         self.unwritten_order_count + self.orders.len()
     }
 
-    /// Returns an order that rests now.
+    /// Returns an order that rests now, if the block wrote it. The programs also write one that they keep.
     #[inline]
-    pub fn find_order(&mut self, wallet: u32, client_order_id: u64) -> Option<Order> {
-        if let Some(resting) = self.orders.get(&(wallet, client_order_id)) {
-            return Some(resting.order);
-        }
-        let orders = &self.execution.state.books[self.id as usize].orders;
-        let index = self
-            .find_seat(wallet)
-            .and_then(|seat| orders.get_lookup().find_order(seat.index, client_order_id));
-        let is_written =
-            |index| self.changes.is_some_and(|changes| changes.orders.indexes.binary_search(&index).is_ok());
-        index.filter(|index| !is_written(*index)).map(|index| orders[index as usize])
+    pub fn find_order(&self, wallet: u32, client_order_id: u64) -> Option<Order> {
+        self.orders.get(&(wallet, client_order_id)).map(|resting| resting.order)
     }
 
     /// Returns what a buyer and what a seller pays for `quantity` lots at `price`, if both products fit in 64 bits.
@@ -273,12 +265,12 @@ impl<'a> ExpectedBook<'a> {
     }
 
     /// Ends the block: the records equal what the events imply, and no order that is left was passed over.
-    pub fn compare_records(&self, summaries: &Summaries) -> Verdict {
+    pub fn compare_records(&self) -> Verdict {
         let (state, slot, id) = (self.execution.state, self.execution.block.header.slot, self.id);
         let market = state.markets[id as usize];
         ensure_invariant!(8, market == self.market, "market {id} is {market:?}, expected {:?}", self.market);
         for expected in self.seats.values() {
-            let seat = &state.books[id as usize].seats[expected.index as usize];
+            let seat = &self.copy.seats[expected.index as usize];
             let ExpectedSeat { free, frozen_flags, cancel_deadline, .. } =
                 ExpectedSeat::new(expected.index, seat);
             ensure_invariant!(
@@ -303,9 +295,7 @@ impl<'a> ExpectedBook<'a> {
                 expected.cancel_deadline
             );
         }
-        let (indexes, orders) = self
-            .changes
-            .map_or((&[][..], &[][..]), |changes| (&changes.orders.indexes, &changes.orders.after));
+        let (indexes, orders) = (&self.changes.orders.indexes, &self.changes.orders.after);
         let mut order_count = 0;
         for order in orders.iter().filter(|order| !is_vacant(*order)) {
             let resting = self.orders.get(&(order.wallet, order.client_order_id));
@@ -327,7 +317,8 @@ impl<'a> ExpectedBook<'a> {
         );
         for side in [BUY, SELL] {
             let assertions = &self.assertions[usize::from(side)];
-            let find_better = |rank| summaries.find_better_order(state, id, (side, rank), indexes);
+            let find_better =
+                |rank| self.copy.summaries.find_better_order(&self.copy.orders, (side, rank), indexes);
             if let Some(order) = assertions.find_worst().and_then(find_better) {
                 assertions.check_order(order, 0)?;
             }

@@ -2,18 +2,23 @@
 
 use foldhash::HashMap;
 
-use super::{Verdict, ensure_invariant, subtract_amount};
+use super::{MarketExcerpt, Verdict, ensure_invariant, subtract_amount};
+use crate::book_copies::BookCopy;
 use crate::records::{Account, BUY, Funds, MAX_ASSETS, is_vacant};
-use crate::state::{BookChanges, MinorChanges, State};
+use crate::state::{BookChanges, MinorChanges};
 use crate::table::Changes;
 
-pub fn check_supplies(state: &State, accounts: &Changes<Account>, changes: &MinorChanges) -> Verdict {
+pub fn check_supplies(
+    &MarketExcerpt { markets, accounts }: &MarketExcerpt,
+    changes: &MinorChanges,
+    books: &[BookChanges],
+) -> Verdict {
     #[derive(Clone, Copy, Default)]
     struct Deltas {
         funds: i128,
         supply: i128,
     }
-    let mut deltas = vec![Deltas::default(); state.assets.len().min(MAX_ASSETS)];
+    let mut deltas = vec![Deltas::default(); (changes.assets.get_new_length() as usize).min(MAX_ASSETS)];
     for (id, before, after) in accounts.iter_pairs() {
         let keeps_asset = id >= accounts.old_length || before.asset == after.asset;
         let is_valid = keeps_asset && (after.asset as usize) < deltas.len();
@@ -39,8 +44,8 @@ pub fn check_supplies(state: &State, accounts: &Changes<Account>, changes: &Mino
     let subtract_funds = |after: Funds, before: Funds| {
         subtract_amount(after.free, before.free) + subtract_amount(after.locked, before.locked)
     };
-    for book_changes in &changes.books {
-        let market = &state.markets[book_changes.market as usize];
+    for book_changes in books {
+        let market = &markets[book_changes.market as usize];
         for (_, before, after) in book_changes.seats.iter_pairs() {
             deltas[market.base_asset as usize].funds += subtract_funds(after.base, before.base);
             deltas[market.quote_asset as usize].funds += subtract_funds(after.quote, before.quote);
@@ -99,36 +104,40 @@ pub fn check_holds(accounts: &Changes<Account>, changes: &MinorChanges) -> Verdi
     Ok(())
 }
 
-pub fn check_book(state: &State, changes: &BookChanges) -> Verdict {
+pub fn check_book(book: &BookCopy, lot_size: u64, changes: &BookChanges) -> Verdict {
     let market = changes.market;
-    let (book, lot_size) = (&state.books[market as usize], state.markets[market as usize].lot_size);
-    // For each seat, the change of (order count, locked base, locked quote) less that of its orders.
-    let mut differences: HashMap<u32, [i128; 3]> = HashMap::default();
-    for (index, before, after) in changes.seats.iter_pairs() {
+    // For each written seat, the change of (order count, locked base, locked quote) less that of its orders.
+    let mut differences: Vec<[i128; 3]> = Vec::with_capacity(changes.seats.indexes.len());
+    // The same for the other seats.
+    let mut other_differences: HashMap<u32, [i128; 3]> = HashMap::default();
+    for (_, before, after) in changes.seats.iter_pairs() {
         let count_delta = subtract_amount(after.get_order_count().into(), before.get_order_count().into());
         let base_delta = subtract_amount(after.base.locked, before.base.locked);
-        differences.insert(
-            index,
-            [count_delta, base_delta, subtract_amount(after.quote.locked, before.quote.locked)],
-        );
+        differences.push([count_delta, base_delta, subtract_amount(after.quote.locked, before.quote.locked)]);
     }
     for (index, before, after) in changes.orders.iter_pairs() {
         for (order, sign) in [(before, 1), (after, -1)].into_iter().filter(|(order, _)| !is_vacant(*order)) {
             let (column, unit_amount) =
                 if order.get_side() == BUY { (2, order.price) } else { (1, lot_size) };
             let locked_amount = order.quantity.checked_mul(unit_amount).unwrap_or(0);
-            let has_seat = book.seats.find_record(order.seat).is_some_and(|seat| seat.wallet == order.wallet);
+            let has_seat =
+                book.seats.get(order.seat as usize).is_some_and(|seat| seat.wallet == order.wallet);
             ensure_invariant!(
                 3,
                 locked_amount > 0 && has_seat,
                 "order {index} of market {market} is invalid: {order:?}"
             );
-            let difference = differences.entry(order.seat).or_default();
+            let difference = match changes.seats.indexes.binary_search(&order.seat) {
+                Ok(position) => &mut differences[position],
+                Err(_) => other_differences.entry(order.seat).or_default(),
+            };
             difference[0] += sign;
             difference[column] += sign * i128::from(locked_amount);
         }
     }
-    for (index, [count, base, quote]) in differences {
+    for (index, [count, base, quote]) in
+        changes.seats.indexes.iter().copied().zip(differences).chain(other_differences)
+    {
         ensure_invariant!(
             3,
             [count, base, quote] == [0; 3],

@@ -2,20 +2,17 @@
 //! that they would therefore create a second time (invariants 6, 12 and 13).
 
 use std::collections::VecDeque;
-use std::hash::{BuildHasher, RandomState};
+use std::hash::{BuildHasher, Hasher, RandomState};
 
-use hashbrown::HashTable;
-use hashbrown::hash_table::Entry;
+use bytemuck::{Pod, Zeroable};
 
 use crate::acceptance_filter::AcceptanceFilter;
-use crate::records::{PaymentPage, ShortHash, is_vacant};
+use crate::probe_table::{ShardedTable, TableEntry};
+use crate::records::{PaymentPage, PaymentRecord, ShortHash, is_vacant};
 use crate::state::State;
 
-/// A table that grows moves only its own entries.
-const SHARD_COUNT: usize = 1024;
-
 /// Something of which the state may hold only one.
-#[derive(Clone, Copy, Hash)]
+#[derive(Clone, Copy)]
 pub enum UniqueKey {
     PaymentLog {
         wallet: u32,
@@ -31,17 +28,39 @@ pub enum UniqueKey {
     },
 }
 
-/// 96 bits of a hash with a random key. Among 2^24 keys, a new one collides with a probability of 2^-72, which would be
+/// 95 bits of a hash with a random key. Among 2^24 keys, a new one collides with a probability of 2^-71, which would be
 /// a false violation on this validator alone. No collision can hide a true one, unless it has first caused a false one.
-type Fingerprint = [u32; 3];
+#[derive(Clone, Copy, PartialEq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Fingerprint([u32; 3]);
 
-fn get_table_hash(fingerprint: &Fingerprint) -> u64 {
-    u64::from(fingerprint[0]) << 32 | u64::from(fingerprint[1])
+impl TableEntry for Fingerprint {
+    fn get_hash(&self) -> u32 {
+        self.0[0]
+    }
+
+    fn is_free(&self) -> bool {
+        self.0[2] == 0
+    }
+}
+
+impl UniqueKey {
+    fn encode(self) -> [u8; 25] {
+        let (kind, wallet, name) = match &self {
+            Self::PaymentLog { wallet } => (0, wallet, &[][..]),
+            Self::FinalPayment { wallet, payment_id } => (1, wallet, &payment_id[..]),
+            Self::TemporarySequence { wallet, name } => (2, wallet, &name[..]),
+        };
+        let mut bytes = [kind; 25];
+        bytes[..name.len()].copy_from_slice(name);
+        bytes[20..24].copy_from_slice(&wallet.to_le_bytes());
+        bytes
+    }
 }
 
 pub struct History {
     hashers: [RandomState; 2],
-    shards: Vec<HashTable<Fingerprint>>,
+    table: ShardedTable<Fingerprint>,
     /// For each block that can be undone, oldest first, the fingerprints that it inserted or removed.
     undo_log: VecDeque<Vec<Fingerprint>>,
     pub acceptance_filter: AcceptanceFilter,
@@ -51,7 +70,7 @@ impl History {
     pub fn from_state(state: &State) -> Self {
         let mut history = Self {
             hashers: [RandomState::new(), RandomState::new()],
-            shards: vec![HashTable::new(); SHARD_COUNT],
+            table: ShardedTable::default(),
             undo_log: VecDeque::new(),
             acceptance_filter: AcceptanceFilter::from_state(state),
         };
@@ -64,11 +83,11 @@ impl History {
         for (page, records) in tables.payment_pages.iter().zip(page_records) {
             let (wallet, is_used) = (page.wallet, page.status == PaymentPage::USED);
             let length = lengths.get(&wallet).copied().filter(|_| is_used).unwrap_or(0);
-            for (_, record) in
-                (page.get_first_index()..length).zip(records).filter(|(_, record)| record.is_final())
-            {
-                history.set_presence(UniqueKey::FinalPayment { wallet, payment_id: record.payment_id }, true);
-            }
+            history.set_final_payments(
+                wallet,
+                (page.get_first_index()..length).zip(records).map(|(_, record)| record),
+                true,
+            );
         }
         for sequence in tables.temporary_sequences.iter().filter(|sequence| !is_vacant(*sequence)) {
             history.set_presence(
@@ -88,30 +107,62 @@ impl History {
     /// Undoes the latest block that has not been undone.
     pub fn revert_block(&mut self) {
         for fingerprint in self.undo_log.pop_back().expect("the block was started") {
-            match self.find_entry(&fingerprint) {
-                Entry::Occupied(entry) => drop(entry.remove()),
-                Entry::Vacant(entry) => drop(entry.insert(fingerprint)),
-            }
+            let was_present = self.update_table(fingerprint, false);
+            self.update_table(fingerprint, !was_present);
         }
     }
 
-    fn find_entry(&mut self, fingerprint: &Fingerprint) -> Entry<'_, Fingerprint> {
-        let shard = &mut self.shards[fingerprint[2] as usize % SHARD_COUNT];
-        shard.entry(get_table_hash(fingerprint), |other| other == fingerprint, get_table_hash)
+    /// Returns the fingerprint of a key whose presence is about to be set.
+    #[inline]
+    pub(super) fn prefetch_key(&self, key: UniqueKey) -> Fingerprint {
+        let [first, second] = self.hashers.each_ref().map(|state| {
+            let mut hasher = state.build_hasher();
+            hasher.write(&key.encode());
+            hasher.finish()
+        });
+        self.table.get_shard(first as u32).prefetch_slot(first as u32);
+        Fingerprint([first as u32, (first >> 32) as u32, second as u32 | 1])
     }
 
     /// Inserts or removes `key`, and returns whether it was present.
     pub(super) fn set_presence(&mut self, key: UniqueKey, is_present: bool) -> bool {
-        let [first, second] = self.hashers.each_ref().map(|hasher| hasher.hash_one(key));
-        let fingerprint = [(first >> 32) as u32, first as u32, second as u32];
-        match self.find_entry(&fingerprint) {
-            Entry::Occupied(entry) if !is_present => drop(entry.remove()),
-            Entry::Vacant(entry) if is_present => drop(entry.insert(fingerprint)),
-            _ => return is_present,
-        }
-        if let Some(changes) = self.undo_log.back_mut() {
+        self.set_fingerprint(self.prefetch_key(key), is_present)
+    }
+
+    /// Like `set_presence`, for the result of `prefetch_key`.
+    pub(super) fn set_fingerprint(&mut self, fingerprint: Fingerprint, is_present: bool) -> bool {
+        let was_present = self.update_table(fingerprint, is_present);
+        if let Some(changes) = self.undo_log.back_mut().filter(|_| was_present != is_present) {
             changes.push(fingerprint);
         }
-        !is_present
+        was_present
+    }
+
+    /// Inserts or removes the ids of those `records` of `wallet` that are final.
+    pub(super) fn set_final_payments<'a>(
+        &mut self,
+        wallet: u32,
+        records: impl Iterator<Item = &'a PaymentRecord>,
+        is_present: bool,
+    ) {
+        let keys = records
+            .filter(|record| record.is_final())
+            .map(|record| UniqueKey::FinalPayment { wallet, payment_id: record.payment_id });
+        for fingerprint in Vec::from_iter(keys.map(|key| self.prefetch_key(key))) {
+            self.set_fingerprint(fingerprint, is_present);
+        }
+    }
+
+    fn update_table(&mut self, fingerprint: Fingerprint, is_present: bool) -> bool {
+        let (hash, is_match) = (fingerprint.get_hash(), |other: &Fingerprint| *other == fingerprint);
+        let shard = self.table.get_shard_mut(hash);
+        if !is_present {
+            return shard.remove(hash, is_match);
+        }
+        let was_present = shard.find_entry(hash, is_match).is_some();
+        if !was_present {
+            shard.insert(fingerprint);
+        }
+        was_present
     }
 }

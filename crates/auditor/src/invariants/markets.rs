@@ -1,167 +1,27 @@
 //! Invariants 7 to 10 within the markets: each order event is one that a transaction or a deadline accounts for, and
 //! the events explain every change to a seat or order.
 
-use std::collections::BTreeMap;
-
 use super::book::ExpectedBook;
 use super::deadlines::{is_past, is_reached};
+use super::market_steps::Step;
 use super::priority::Rank;
 use super::{
-    Execution, Summaries, Verdict, ensure_invariant, expect_event, expect_no_event, violate_invariant,
+    Execution, MarketExcerpt, MarketSteps, Verdict, ensure_invariant, expect_event, expect_no_event,
+    violate_invariant,
 };
+use crate::book_copies::BookCopy;
 use crate::events::{Event, Events, OrderEvent, Receipt};
-use crate::prefetch::{prefetch_item, prefetch_slice};
-use crate::receipts::Code;
+use crate::prefetch::prefetch_slice;
 use crate::records::{BUY, Deadline, MAX_MARKET_ORDERS, SELL};
-use crate::transaction::{Instruction, NewOrder, Quote, TimeInForce, Transaction};
+use crate::state::BookChanges;
+use crate::transaction::{Instruction, NewOrder, Quote, TimeInForce};
 
 /// The fills and cancellations after which a taker may stop early.
 const MATCH_QUOTA: usize = 4096;
 
-/// An instruction that addresses a market.
-#[derive(Clone, Copy)]
-struct Step<'a> {
-    entry_index: usize,
-    sender: u32,
-    instruction: &'a Instruction,
-    /// The instruction's own events, if it is in an `atomic_batch`.
-    batch_events: Option<Events<'a>>,
-}
-
-impl<'a> Step<'a> {
-    fn new(entry_index: usize, transaction: &'a Transaction) -> Self {
-        let Transaction { sender, instruction, .. } = transaction;
-        Self { entry_index, sender: sender.wallet, instruction, batch_events: None }
-    }
-}
-
-/// What a block did in one market, in order.
-#[derive(Default)]
-struct Activity<'a> {
-    steps: Vec<Step<'a>>,
-    /// For each `freeze_wallet` by entry index, the events that follow this market's `seat_frozen`.
-    freeze_events: BTreeMap<usize, Events<'a>>,
-    /// The block receipt's events, each with whether it is an `order_expired`.
-    removals: Vec<(OrderEvent, bool)>,
-}
-
-/// Takes one market at a time, so that its orders stay in the cache.
-pub fn check_markets(execution: Execution, summaries: &Summaries) -> Verdict {
-    let mut activities: BTreeMap<u32, Activity> =
-        execution.changes.books.iter().map(|changes| (changes.market, Activity::default())).collect();
-    for &index in execution.block.non_transfer_indexes.iter() {
-        let Some(transaction) = &execution.block.entries[index].transaction else { continue };
-        if let Some(market) = transaction.instruction.find_market() {
-            prefetch_item(&execution.receipts.offsets, index);
-            activities.entry(market).or_default().steps.push(Step::new(index, transaction));
-        } else if let Instruction::AtomicBatch(instructions) = &transaction.instruction {
-            let step = Step::new(index, transaction);
-            execution.check_entry(index, |receipt| {
-                add_atomic_batch(step, instructions, receipt, &mut activities)
-            })?;
-        } else {
-            add_wallet_freeze(execution, index, transaction, &mut activities)?;
-        }
-    }
-    for event in execution.get_block_receipt()?.iter_events() {
-        match event {
-            Event::OrderCancelled(order) | Event::OrderExpired(order) => {
-                let is_expiry = matches!(event, Event::OrderExpired(_));
-                activities.entry(order.market).or_default().removals.push((order, is_expiry))
-            }
-            Event::OrderPlaced(_) | Event::Fill { .. } | Event::OrderReduced { .. } => {
-                violate_invariant!(7, "the block receipt has {event:?}")
-            }
-            _ => {}
-        }
-    }
-    activities.iter().try_for_each(|(market, activity)| check_market(execution, summaries, *market, activity))
-}
-
-/// Adds to their markets the instructions of an applied `atomic_batch`, or the one that failed with `overflow`.
-fn add_atomic_batch<'a>(
-    batch: Step<'a>,
-    instructions: &'a [Instruction],
-    receipt: Receipt<'a>,
-    activities: &mut BTreeMap<u32, Activity<'a>>,
-) -> Verdict {
-    let mut add_step = |instruction: &'a Instruction, events| {
-        if let Some(market) = instruction.find_market() {
-            activities.entry(market).or_default().steps.push(Step {
-                instruction,
-                batch_events: Some(events),
-                ..batch
-            });
-        }
-    };
-    let mut events = receipt.iter_events();
-    if receipt.code == Code::Overflow as u16 {
-        let Some(instruction) =
-            instructions.get(usize::from(receipt.index)).filter(|part| part.find_market().is_some())
-        else {
-            violate_invariant!(7, "instruction {} failed with overflow, but has no quote", receipt.index);
-        };
-        add_step(instruction, events);
-    } else if receipt.code == Code::Applied as u16 {
-        let is_skip = |event| matches!(event, Event::OrderCancelled(OrderEvent { quantity: 0, .. }));
-        check_skip_code(receipt.index, receipt.iter_events().any(is_skip))?;
-        // `payments` checks the fee and each `instruction_started`.
-        events.take_instruction_events();
-        for instruction in instructions {
-            events.next();
-            add_step(instruction, events.take_instruction_events());
-        }
-    }
-    Ok(())
-}
-
-fn check_skip_code(index: u16, has_skipped: bool) -> Verdict {
+pub fn check_skip_code(index: u16, has_skipped: bool) -> Verdict {
     ensure_invariant!(7, has_skipped == (index != 0), "index {index} disagrees with the skipped quotes");
     Ok(())
-}
-
-/// Adds an applied `freeze_wallet` to each market in which its wallet has a seat with its asset.
-fn add_wallet_freeze<'a>(
-    execution: Execution<'a>,
-    index: usize,
-    transaction: &'a Transaction,
-    activities: &mut BTreeMap<u32, Activity<'a>>,
-) -> Verdict {
-    let Instruction::FreezeWallet { asset, account, .. } = transaction.instruction else { return Ok(()) };
-    let receipt = execution.get_receipt(index)?;
-    if receipt.code != Code::Applied as u16 {
-        return Ok(());
-    }
-    let wallet = get_owner(execution, account)?;
-    for ((id, market), book) in (0..).zip(execution.state.markets.iter()).zip(&execution.state.books) {
-        if [market.base_asset, market.quote_asset].contains(&asset)
-            && book.seats.get_lookup().by_wallet.contains_key(&wallet)
-        {
-            activities.entry(id).or_default().steps.push(Step::new(index, transaction));
-        }
-    }
-    let mut events = receipt.iter_events();
-    while let Some(event) = events.next() {
-        if let Event::SeatFrozen { market, .. } = event {
-            let is_expected = activities.get_mut(&market).is_some_and(|activity| {
-                activity.steps.last().is_some_and(|last| last.entry_index == index)
-                    && activity.freeze_events.insert(index, events).is_none()
-            });
-            ensure_invariant!(
-                7,
-                is_expected,
-                "entry {index} repeats {event:?}, or it names no seat with asset {asset}"
-            );
-        }
-    }
-    Ok(())
-}
-
-fn get_owner(execution: Execution, account: u32) -> Verdict<u32> {
-    match execution.state.accounts.copy_record(account) {
-        Some(record) => Ok(record.wallet),
-        None => violate_invariant!(7, "account {account} does not exist"),
-    }
 }
 
 /// A seat that exists is named, which gives `events`. Once frozen, it has no order or is suspended.
@@ -195,46 +55,43 @@ fn follow_wallet_freeze(
     }
 }
 
-fn check_market(execution: Execution, summaries: &Summaries, market: u32, activity: &Activity) -> Verdict {
-    let is_checked = |receipt: Receipt| [Code::Applied as u16, Code::Overflow as u16].contains(&receipt.code);
-    if execution.state.markets.find_record(market).is_none() && activity.removals.is_empty() {
-        for Step { entry_index: index, .. } in &activity.steps {
-            ensure_invariant!(
-                7,
-                !is_checked(execution.get_receipt(*index)?),
-                "entry {index} ran in unknown market {market}"
+pub fn check_market<'a>(
+    execution: Execution<'a, &'a MarketExcerpt<'a>>,
+    copy: &'a BookCopy,
+    changes: &'a BookChanges,
+    steps: &MarketSteps,
+) -> Verdict {
+    let (steps, removals) = steps.get_market(changes.market);
+    let mut book = ExpectedBook::new(execution, copy, changes)?;
+    for (position, step) in steps.iter().enumerate() {
+        if let Some(next_step) = steps.get(position + 1) {
+            prefetch_slice(
+                execution.receipts.find_receipt(next_step.entry_index as usize).unwrap_or_default(),
             );
-        }
-        return Ok(());
-    }
-    let mut book = ExpectedBook::new(execution, market)?;
-    for (position, step) in activity.steps.iter().enumerate() {
-        if let Some(next_step) = activity.steps.get(position + 1) {
-            prefetch_slice(execution.receipts.find_receipt(next_step.entry_index).unwrap_or_default());
             if let Instruction::ReplaceQuotes { quotes, .. } = next_step.instruction {
                 prefetch_slice(quotes);
             }
         }
-        execution.check_entry(step.entry_index, |receipt| match receipt.code {
-            _ if !is_checked(receipt) => Ok(()),
-            0 => match *step.instruction {
-                Instruction::FreezeWallet { asset, account, is_frozen } => {
-                    let events = activity.freeze_events.get(&step.entry_index).copied();
-                    follow_wallet_freeze(&mut book, get_owner(execution, account)?, asset, is_frozen, events)
-                }
-                _ => follow_instruction(execution, &mut book, step, receipt),
-            },
-            _ => check_overflow(&book, step, receipt.index.into()),
+        execution.check_entry(step.entry_index as usize, |receipt| match *step.instruction {
+            _ if receipt.code != 0 => check_overflow(&book, step, receipt.index.into()),
+            Instruction::FreezeWallet { asset, account, is_frozen } => follow_wallet_freeze(
+                &mut book,
+                execution.state.get_account(account)?.wallet,
+                asset,
+                is_frozen,
+                step.own_events,
+            ),
+            _ => follow_instruction(execution.state, &mut book, step, receipt),
         })?;
     }
-    for &(order, is_expiry) in &activity.removals {
+    for &(order, is_expiry) in removals {
         let deadline =
             if is_expiry { book.get_expiry(&order) } else { book.get_seat(order.wallet)?.cancel_deadline };
         let is_due = is_reached(book.get_header(), deadline);
         ensure_invariant!(10, is_due, "{order:?} was removed before its deadline {deadline:?}");
         book.reduce_order(order, 0, order.side)?;
     }
-    book.compare_records(summaries)
+    book.compare_records()
 }
 
 /// The code `overflow` names a quote whose exact amounts do overflow.
@@ -242,7 +99,7 @@ fn check_overflow(book: &ExpectedBook, step: &Step, receipt_index: usize) -> Ver
     let quotes = match step.instruction {
         Instruction::PlaceOrder(order) => std::slice::from_ref(&order.quote),
         Instruction::PlaceExpiringOrder { order, .. } => std::slice::from_ref(&order.quote),
-        Instruction::ReplaceQuotes { quotes, .. } if step.batch_events.is_some() => quotes,
+        Instruction::ReplaceQuotes { quotes, .. } if step.own_events.is_some() => quotes,
         Instruction::ReplaceQuotes { quotes, .. } => {
             quotes.get(receipt_index..=receipt_index).unwrap_or_default()
         }
@@ -254,18 +111,17 @@ fn check_overflow(book: &ExpectedBook, step: &Step, receipt_index: usize) -> Ver
 }
 
 fn follow_instruction(
-    execution: Execution,
+    excerpt: &MarketExcerpt,
     book: &mut ExpectedBook,
     step: &Step,
     receipt: Receipt,
 ) -> Verdict {
-    let (sender, mut events) = (step.sender, step.batch_events.unwrap_or(receipt.iter_events()));
+    let (sender, mut events) = (step.sender, step.own_events.unwrap_or(receipt.iter_events()));
     if let Some(Event::Fee(_)) = events.peek_event() {
         events.next();
     }
     let mut move_funds = |account: u32, amount: i128| {
-        let asset = execution.state.accounts.copy_record(account).map(|account| account.asset);
-        let side = if asset == Some(book.market.base_asset) { SELL } else { BUY };
+        let side = if excerpt.get_account(account)?.asset == book.market.base_asset { SELL } else { BUY };
         let seat = book.get_seat(sender)?;
         ensure_invariant!(
             5,
@@ -309,7 +165,7 @@ fn follow_instruction(
         }
         Instruction::ReplaceQuotes { ref quotes, .. } => {
             let has_skipped = follow_replacement(book, sender, quotes, &mut events)?;
-            if step.batch_events.is_none() {
+            if step.own_events.is_none() {
                 check_skip_code(receipt.index, has_skipped)?;
             }
         }

@@ -1,6 +1,6 @@
 //! Per-block checks of the invariants in section 2 of the specification.
 //!
-//! They call no program code, and use neither the order heaps nor the expiry indexes. Their inputs are the changed
+//! They call no program code, and use none of the programs' indexes of seats, orders and deadlines. Their inputs are the changed
 //! records before and after the block, the signed transactions and the receipts' bytes, so they hold against a bug
 //! that both executors share. They check differences only: the snapshot scan establishes the base case.
 
@@ -12,6 +12,7 @@ mod expected_records;
 mod governance;
 mod history;
 mod holds;
+mod market_steps;
 mod markets;
 mod payment_ids;
 mod payment_logs;
@@ -24,16 +25,18 @@ mod temporary_sequences;
 mod trade_sequences;
 
 use crate::block::CheckedBlock;
+use crate::book_copies::BookCopy;
 use crate::events::{Event, Events, Receipt};
 use crate::fault::Fault;
 use crate::receipts::Receipts;
-use crate::records::{Account, Wallet};
-use crate::state::{MinorChanges, State};
+use crate::records::{Account, Market, Wallet};
+use crate::state::{BookChanges, MinorChanges, State};
 use crate::table::Changes;
 pub use excerpt::StateExcerpt;
 pub use history::History;
+pub use market_steps::MarketSteps;
 pub use payment_logs::ExpectedLogs;
-pub use summaries::Summaries;
+pub use summaries::{BookDeadlines, BookSummaries, Summaries};
 
 /// A broken invariant.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -72,7 +75,7 @@ macro_rules! ensure_invariant {
 }
 pub(crate) use {ensure_invariant, violate_invariant};
 
-/// A block that the programs have run. Its three checks are independent and may run concurrently.
+/// A block that the programs have run. Its checks are independent and may run concurrently.
 #[derive(Clone, Copy)]
 pub struct Execution<'a, S = &'a State> {
     /// The state after the block, or an excerpt of it.
@@ -96,27 +99,58 @@ impl Execution<'_, &StateExcerpt> {
     }
 }
 
-impl Execution<'_> {
+/// What the markets' checks read besides the books.
+pub struct MarketExcerpt<'a> {
+    /// After the block.
+    pub markets: &'a [Market],
+    pub accounts: &'a Changes<Account>,
+}
+
+impl MarketExcerpt<'_> {
+    /// Returns an account that an applied instruction wrote.
+    fn get_account(&self, id: u32) -> Verdict<&Account> {
+        match self.accounts.indexes.binary_search(&id) {
+            Ok(position) => Ok(&self.accounts.after[position]),
+            Err(_) => violate_invariant!(8, "account {id} was not written, expected a change"),
+        }
+    }
+}
+
+impl<'a> Execution<'a, &'a MarketExcerpt<'a>> {
     /// Checks supplies and held amounts.
-    pub fn check_totals(self, accounts: &Changes<Account>) -> Verdict {
-        conservation::check_supplies(self.state, accounts, self.changes)?;
-        conservation::check_holds(accounts, self.changes)
+    pub fn check_totals(self, books: &[BookChanges]) -> Verdict {
+        conservation::check_supplies(self.state, self.changes, books)?;
+        conservation::check_holds(self.state.accounts, self.changes)
     }
 
-    /// Checks books, deadlines and the owners of trade sequences. It updates `summaries` whatever the verdict.
-    pub fn check_markets(self, summaries: &mut Summaries) -> Verdict {
+    /// Checks one market, whose copy has followed `changes`. Without `steps`, it checks no event.
+    pub fn check_book(
+        self,
+        book: &'a BookCopy,
+        changes: &'a BookChanges,
+        steps: Option<&MarketSteps>,
+    ) -> Verdict {
+        conservation::check_book(book, self.state.markets[changes.market as usize].lot_size, changes)?;
+        book.summaries.check_spread(changes.market)?;
+        steps.map_or(Ok(()), |steps| markets::check_market(self, book, changes, steps))
+    }
+}
+
+impl Execution<'_> {
+    /// Checks the holds' deadlines and the owners of trade sequences. It updates `summaries` whatever the verdict.
+    pub fn check_summaries(self, summaries: &mut Summaries) -> Verdict {
         summaries.update_tables(self.state, self.changes);
         summaries.sequence_owners.check_distinct()?;
-        for book_changes in &self.changes.books {
-            conservation::check_book(self.state, book_changes)?;
-            summaries.check_spread(book_changes.market)?;
-        }
-        markets::check_markets(self, summaries)?;
-        summaries.check_deadlines(self.state, &self.block.header, self.get_block_receipt()?)
+        summaries.check_hold_deadlines(self.state, &self.block.header, self.get_block_receipt()?)
     }
 }
 
 impl<'a, S: Copy> Execution<'a, S> {
+    pub fn with_state<T>(self, state: T) -> Execution<'a, T> {
+        let Self { changes, block, receipts, fault, .. } = self;
+        Execution { state, changes, block, receipts, fault }
+    }
+
     fn get_receipt(self, index: usize) -> Verdict<Receipt<'a>> {
         match self.receipts.find_receipt(index).and_then(Receipt::decode) {
             Some(receipt) => Ok(receipt),
@@ -124,7 +158,7 @@ impl<'a, S: Copy> Execution<'a, S> {
         }
     }
 
-    fn get_block_receipt(self) -> Verdict<Receipt<'a>> {
+    pub fn get_block_receipt(self) -> Verdict<Receipt<'a>> {
         self.get_receipt(self.block.entry_count)
     }
 

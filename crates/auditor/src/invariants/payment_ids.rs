@@ -1,6 +1,7 @@
 //! Invariant 12 for each transaction: a payment with an id has an effect only together with its record, and a refusal
 //! of an id is true.
 
+use super::history::{Fingerprint, UniqueKey};
 use super::payments::PaymentCheck;
 use super::{Verdict, ensure_invariant, expect_event, violate_invariant};
 use crate::events::{Event, Events, Posting, Receipt};
@@ -59,10 +60,12 @@ impl PaymentCheck<'_> {
                 self.follow_refusal(identified, &envelope.payments[0], code, events)
             }
             _ => {
+                let (payment, fingerprint) =
+                    (&envelope.payments[0], self.prefetch_id(wallet, &envelope.payments[0]));
                 if code == Code::Applied as u16 {
                     self.follow_instruction(transaction, receipt.index, events)?;
                 }
-                self.follow_record(identified, &envelope.payments[0], code, events)
+                self.follow_record(identified, (payment, fingerprint), code, events)
             }
         }
     }
@@ -76,17 +79,20 @@ impl PaymentCheck<'_> {
         };
         self.prefetch_payees(legs);
         let mut first_code = None;
-        for (position, payment) in envelope.payments.iter().enumerate() {
+        let fingerprints = Vec::from_iter(
+            envelope.payments.iter().map(|payment| self.prefetch_id(transaction.sender.wallet, payment)),
+        );
+        for (position, (payment, fingerprint)) in envelope.payments.iter().zip(fingerprints).enumerate() {
             let failure = take_failure(events, position);
             first_code = first_code.or(failure);
             match (failure, legs.get(position)) {
                 (Some(code), Some(_)) if !REFUSAL_CODES.contains(&code) => {
-                    self.follow_record(identified, payment, code, events)?
+                    self.follow_record(identified, (payment, fingerprint), code, events)?
                 }
                 (Some(code), _) => self.follow_refusal(identified, payment, code, events)?,
                 (None, leg) => {
                     leg.into_iter().try_for_each(|leg| self.follow_transfer(transaction, *leg, events))?;
-                    self.follow_record(identified, payment, success_code, events)?
+                    self.follow_record(identified, (payment, fingerprint), success_code, events)?
                 }
             }
         }
@@ -95,10 +101,14 @@ impl PaymentCheck<'_> {
         Ok(())
     }
 
+    fn prefetch_id(&self, wallet: u32, payment: &Payment) -> Fingerprint {
+        self.history.prefetch_key(UniqueKey::FinalPayment { wallet, payment_id: payment.id })
+    }
+
     fn follow_record(
         &mut self,
         identified: Identified,
-        payment: &Payment,
+        (payment, fingerprint): (&Payment, Fingerprint),
         code: u16,
         events: &mut Events,
     ) -> Verdict {
@@ -115,7 +125,7 @@ impl PaymentCheck<'_> {
         let index = self.payment_logs.get_log(wallet)?.append_record(
             self.history,
             identified.envelope.position,
-            record,
+            (record, fingerprint),
         )?;
         let (actual, expected) =
             (events.next(), Event::PaymentRecorded { wallet, index, payment_id, terms_hash, code });

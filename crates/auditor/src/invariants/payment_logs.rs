@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytemuck::Zeroable;
 use foldhash::{HashMap, HashSet};
 
-use super::history::{History, UniqueKey};
+use super::history::{Fingerprint, History, UniqueKey};
 use super::{Verdict, ensure_invariant, violate_invariant};
 use crate::block::CheckedBlock;
 use crate::events::{Event, Receipt};
@@ -111,17 +111,16 @@ impl FollowedLog {
         value == Some(chain_value)
     }
 
-    /// Appends `record`, and returns its index.
+    /// Appends `record`, whose id has `fingerprint`, and returns its index.
     pub fn append_record(
         &mut self,
         history: &mut History,
         position: Position,
-        record: PaymentRecord,
+        (record, fingerprint): (PaymentRecord, Fingerprint),
     ) -> Verdict<u64> {
         let (PaymentLog { wallet, length: index, .. }, payment_id) = (self.log, record.payment_id);
         ensure_invariant!(12, self.is_valid_position(position), "{position:?} is not one of {:?}", self.log);
-        let was_final =
-            history.set_presence(UniqueKey::FinalPayment { wallet, payment_id }, record.is_final());
+        let was_final = history.set_fingerprint(fingerprint, record.is_final());
         ensure_invariant!(
             12,
             !was_final,
@@ -137,18 +136,18 @@ impl FollowedLog {
     pub fn evict_excess_pages(&mut self, history: &mut History) -> Verdict {
         let PaymentLog { wallet, first_index, length, page_count, .. } = self.log;
         let excess_count = count_used_pages(&self.log).saturating_sub(page_count.into());
-        for index in first_index..length.min(first_index + PAGE_LENGTH * excess_count) {
-            let Some(record) = self.find_record(index) else {
+        if excess_count > 0 {
+            let end = length.min(first_index + PAGE_LENGTH * excess_count);
+            let Some(records) =
+                Option::<Vec<_>>::from_iter((first_index..end).map(|index| self.find_record(index)))
+            else {
                 violate_invariant!(
                     13,
-                    "the page of record {index} of wallet {wallet} was not reused or removed"
+                    "a page of wallet {wallet} below index {end} was not reused or removed"
                 );
             };
-            if record.is_final() {
-                history
-                    .set_presence(UniqueKey::FinalPayment { wallet, payment_id: record.payment_id }, false);
-            }
-            self.log.first_index = index + 1;
+            history.set_final_payments(wallet, records.into_iter(), false);
+            self.log.first_index = end;
         }
         Ok(())
     }

@@ -5,14 +5,14 @@
 
 use std::sync::Arc;
 
-use super::tests::check_block;
-use super::{History, Summaries};
+use super::tests::check_run;
+
 use crate::ValidatorChange;
 use crate::block::CheckedBlock;
 use crate::programs::run_block;
 use crate::receipts::Receipts;
 use crate::records::Order;
-use crate::snapshot::load_state;
+
 use crate::state::State;
 use crate::table::Index;
 use crate::test_support::instructions::*;
@@ -73,17 +73,8 @@ impl Case {
     }
 
     fn find_violation(&self, run: impl FnOnce(&mut State, &mut CheckedBlock) -> Receipts) -> Option<u8> {
-        let (_, mut state, _) = load_state(&self.chain.write_snapshot()[..], None).unwrap();
-        state.genesis = self.chain.auditor.state.genesis.clone();
-        let (mut summaries, mut history) = (Summaries::from_state(&state), History::from_state(&state));
-        let receipts = run(&mut state, &mut self.chain.check_entries(&self.entries));
-        check_block(
-            &mut state,
-            &mut summaries,
-            &mut history,
-            &self.chain.check_entries(&self.entries),
-            &receipts,
-        )
+        let check_entries = || self.chain.check_entries(&self.entries);
+        check_run(&self.chain, &check_entries(), |state| run(state, &mut check_entries()))
     }
 
     #[track_caller]
@@ -207,7 +198,7 @@ fn taker_trades_within_its_limit_and_as_much_as_possible() {
 #[test]
 fn fill_has_the_resting_price() {
     create_taker_case(15, 4).assert_bug_violates(8, |state, _| {
-        state.books[0].orders.update_record(0, |order| order.price = 5);
+        state.edit_book(0).orders.update_record(0, |order| order.price = 5);
     });
 }
 
@@ -343,7 +334,7 @@ fn frozen_funds_do_not_move() {
         [encode_withdraw(10, 1), encode_order((9, BUY, 10, 1), IOC), encode_replace_quotes(&[(9, BUY, 5, 1)])]
     {
         Case::from_draft(&[(0, encode_freeze_seat(1, 3, true))], instruction, |_| ())
-            .assert_run_violates(5, ignore_field!(state => state.books[0].seats, 2, is_base_frozen = 0));
+            .assert_run_violates(5, ignore_field!(state => state.edit_book(0).seats, 2, is_base_frozen = 0));
     }
 }
 
@@ -418,7 +409,7 @@ fn maker_removes_only_stale_orders() {
     // The orders of wallet 1, whose seat has index 0, outrank the suspended seat's.
     for instruction in [encode_order((9, BUY, 10, 1), POST_ONLY), encode_replace_quotes(&[(9, BUY, 10, 1)])] {
         create_version_4_case(DEADLINE_SLOT + 10, 3, instruction)
-            .assert_run_violates(10, ignore_field!(state => state.books[0].seats, 0, cancel_value = 1));
+            .assert_run_violates(10, ignore_field!(state => state.edit_book(0).seats, 0, cancel_value = 1));
     }
 }
 
@@ -533,4 +524,21 @@ fn trade_in_a_cancel_only_market_is_detected() {
         case.chain.apply_instruction(0, encode_set_market_status(true));
         case.assert_run_violates(11, ignore_field!(state => state.markets, 0, is_cancel_only = 0));
     }
+}
+
+#[test]
+fn second_seat_of_a_wallet_is_detected() {
+    Case::from_instruction(encode_deposit(10, 1)).assert_bug_violates(5, |state, _| {
+        let seat = state.books[0].seats[2];
+        state.books[0].seats.get_lookup_mut().remove(2, &seat);
+    });
+}
+
+#[test]
+fn order_that_the_index_of_its_seat_loses_is_detected() {
+    // The programs neither keep nor cancel the order, and rest its quote a second time.
+    Case::new(50, &[(2, encode_replace_quotes(&[(2, SELL, 10, 4)]))]).assert_bug_violates(7, |state, _| {
+        let order = state.books[0].orders[1];
+        state.books[0].orders.get_lookup_mut().remove(1, &order);
+    });
 }

@@ -11,11 +11,9 @@ use crate::block::BlockHeader;
 use crate::column::Column;
 use crate::events::{Event, Receipt};
 use crate::records::{BUY, Deadline, Hold, Order, Record, SELL, Seat, is_vacant};
-use crate::state::{Book, MinorChanges, State};
+use crate::state::{MinorChanges, State};
 
 const FANOUT: usize = 16;
-/// With this many levels, one node summarizes 2^32 records.
-const LEVEL_COUNT: usize = 8;
 /// The work after which a block may leave a deadline to the next block.
 const EXPIRY_QUOTA: usize = 4096;
 const BLOCK_EVENT_QUOTA: u32 = 50_000;
@@ -86,44 +84,55 @@ impl Summarized for Order {
 
 /// Node `i` of a level summarizes the `FANOUT` nodes or records from `FANOUT * i` below it.
 struct SummaryTree<T: Summarized> {
-    levels: [Column<T::Summary>; LEVEL_COUNT],
+    /// Up to the first level that has at most one node.
+    levels: Vec<Column<T::Summary>>,
+}
+
+impl<T: Summarized> Default for SummaryTree<T> {
+    fn default() -> Self {
+        Self { levels: Vec::new() }
+    }
 }
 
 impl<T: Summarized> SummaryTree<T> {
-    fn from_records(records: &[T]) -> Self {
-        let create_level = |level: usize| Column::new(T::MAX_COUNT.div_ceil(FANOUT.pow(level as u32 + 1)));
-        let mut tree = Self { levels: std::array::from_fn(create_level) };
-        tree.update_records(records, &(0..records.len() as u32).step_by(FANOUT).collect::<Vec<_>>());
-        tree
-    }
-
     /// `changed_indexes` are the ascending indexes of all written, appended and removed records.
     fn update_records(&mut self, records: &[T], changed_indexes: &[u32]) {
         if changed_indexes.is_empty() {
             return;
         }
-        let (mut indexes, mut lower_level) = (changed_indexes.to_vec(), None::<&[T::Summary]>);
-        for level in &mut self.levels {
-            let child_count = lower_level.map_or(records.len(), <[_]>::len);
+        let mut child_count = records.len();
+        for height in 0.. {
+            let shift = FANOUT.ilog2() * (height as u32 + 1);
+            if height == self.levels.len() {
+                self.levels.push(Column::new(T::MAX_COUNT.div_ceil(1 << shift)));
+            }
+            let (lower_levels, upper_levels) = self.levels.split_at_mut(height);
+            let level = &mut upper_levels[0];
             level.resize(child_count.div_ceil(FANOUT));
-            indexes.iter_mut().for_each(|index| *index /= FANOUT as u32);
-            indexes.dedup();
-            for index in
-                indexes.iter().map(|index| *index as usize).filter(|index| index * FANOUT < child_count)
+            let get_node = |index: &u32| *index as usize >> shift;
+            for index in changed_indexes
+                .chunk_by(|left, right| get_node(left) == get_node(right))
+                .map(|indexes| get_node(&indexes[0]))
             {
+                if index >= level.len() {
+                    break;
+                }
                 let children = FANOUT * index..child_count.min(FANOUT * (index + 1));
-                let summary = match lower_level {
+                let summary = match lower_levels.last() {
                     None => records[children].iter().map(T::summarize_record).reduce(T::merge_summaries),
                     Some(nodes) => nodes[children].iter().copied().reduce(T::merge_summaries),
                 };
                 level[index] = summary.expect("a stored node has a child");
             }
-            lower_level = Some(level);
+            child_count = level.len();
+            if child_count <= 1 {
+                return self.levels.truncate(height + 1);
+            }
         }
     }
 
     fn get_root(&self) -> Option<&T::Summary> {
-        self.levels[LEVEL_COUNT - 1].first()
+        self.levels.last()?.first()
     }
 
     /// Returns a record that `is_match`, searching only under nodes that `may_match`.
@@ -137,7 +146,7 @@ impl<T: Summarized> SummaryTree<T> {
         let mut indexes = vec![0];
         let list_children =
             |parents: Vec<usize>| parents.into_iter().flat_map(|index| FANOUT * index..FANOUT * (index + 1));
-        for level in self.levels[..LEVEL_COUNT - 1].iter().rev() {
+        for level in self.levels.iter().rev().skip(1) {
             indexes =
                 list_children(indexes).filter(|index| level.get(*index).is_some_and(&may_match)).collect();
         }
@@ -146,52 +155,29 @@ impl<T: Summarized> SummaryTree<T> {
     }
 }
 
-struct BookSummaries {
+#[derive(Default)]
+pub struct BookSummaries {
     seats: SummaryTree<Seat>,
     orders: SummaryTree<Order>,
 }
 
 impl BookSummaries {
-    fn from_book(book: &Book) -> Self {
-        Self {
-            seats: SummaryTree::from_records(&book.seats),
-            orders: SummaryTree::from_records(&book.orders),
-        }
-    }
-}
-
-pub struct Summaries {
-    holds: SummaryTree<Hold>,
-    books: Vec<BookSummaries>,
-    pub(super) sequence_owners: SequenceOwners,
-}
-
-impl Summaries {
-    pub fn from_state(state: &State) -> Self {
-        let books = state.books.iter().map(BookSummaries::from_book).collect();
-        let mut sequence_owners = SequenceOwners::default();
-        sequence_owners.update_length(&state.trade_sequences);
-        Self { holds: SummaryTree::from_records(&state.holds), books, sequence_owners }
+    /// `indexes` are those of the written, appended and removed seats and orders.
+    pub fn update_records(&mut self, seats: &[Seat], orders: &[Order], indexes: [&[u32]; 2]) {
+        self.seats.update_records(seats, indexes[0]);
+        self.orders.update_records(orders, indexes[1]);
     }
 
-    /// Follows `state` after `changes` were either applied or reverted.
-    pub fn update_tables(&mut self, state: &State, changes: &MinorChanges) {
-        self.sequence_owners.update_length(&state.trade_sequences);
-        self.holds.update_records(&state.holds, &changes.holds.indexes);
-        self.books.truncate(state.books.len());
-        self.books.extend(state.books[self.books.len()..].iter().map(BookSummaries::from_book));
-        for changes in &changes.books {
-            if let Some(summaries) = self.books.get_mut(changes.market as usize) {
-                let book = &state.books[changes.market as usize];
-                summaries.seats.update_records(&book.seats, &changes.seats.indexes);
-                summaries.orders.update_records(&book.orders, &changes.orders.indexes);
-            }
+    pub fn get_deadlines(&self) -> BookDeadlines {
+        BookDeadlines {
+            seats: self.seats.get_root().copied().unwrap_or([NO_DEADLINE; 2]),
+            orders: self.orders.get_root().map_or(NO_DEADLINE, |root| root.expiry),
         }
     }
 
     pub(super) fn check_spread(&self, market: u32) -> Verdict {
         if let Some([Rank { price: buy_price, .. }, Rank { price: sell_price, .. }]) =
-            self.books[market as usize].orders.get_root().map(|root| root.ranks)
+            self.orders.get_root().map(|root| root.ranks)
         {
             ensure_invariant!(
                 4,
@@ -202,11 +188,10 @@ impl Summaries {
         Ok(())
     }
 
-    /// Returns an order of `side` that outranks `rank` and whose index is not among the ascending `excluded_indexes`.
+    /// Returns one of `orders` on `side` that outranks `rank` and whose index is not among the ascending `excluded_indexes`.
     pub(super) fn find_better_order<'a>(
         &self,
-        state: &'a State,
-        market: u32,
+        orders: &'a [Order],
         (side, rank): (u8, Rank),
         excluded_indexes: &[u32],
     ) -> Option<&'a Order> {
@@ -214,50 +199,81 @@ impl Summaries {
             let best = summary.ranks[usize::from(side)];
             best.price != 0 && best.outranks(rank, side)
         };
-        self.books[market as usize].orders.find_record(
-            &state.books[market as usize].orders,
-            is_better,
-            |index, order| {
-                is_better(&order.summarize_record()) && excluded_indexes.binary_search(&index).is_err()
-            },
-        )
+        self.orders.find_record(orders, is_better, |index, order| {
+            is_better(&order.summarize_record()) && excluded_indexes.binary_search(&index).is_err()
+        })
+    }
+}
+
+/// The earliest deadlines of one market.
+#[derive(Clone, Copy)]
+pub struct BookDeadlines {
+    seats: [Earliest; 2],
+    orders: Earliest,
+}
+
+impl BookDeadlines {
+    pub const NONE: Self = Self { seats: [NO_DEADLINE; 2], orders: NO_DEADLINE };
+
+    /// No deadline that the block has reached remains in any of `markets`, unless the block receipt has used its quota.
+    pub fn check_markets(markets: &[Self], header: &BlockHeader, block_receipt: Receipt) -> Verdict {
+        let seat_column = usize::from(header.get_rules().has_suspension);
+        for (market, Self { seats, orders }) in markets.iter().enumerate() {
+            let is_left = is_any_reached(header, merge_deadlines(*orders, seats[seat_column]));
+            ensure_invariant!(
+                10,
+                !is_left || block_receipt.event_count >= BLOCK_EVENT_QUOTA,
+                "market {market} has an expired order or a due cancellation after slot {} and time {}",
+                header.slot,
+                header.timestamp_ms
+            );
+        }
+        Ok(())
+    }
+}
+
+/// The summaries of the tables outside the markets.
+pub struct Summaries {
+    holds: SummaryTree<Hold>,
+    pub(super) sequence_owners: SequenceOwners,
+}
+
+impl Summaries {
+    pub fn from_state(state: &State) -> Self {
+        let mut summaries =
+            Self { holds: SummaryTree::default(), sequence_owners: SequenceOwners::default() };
+        summaries
+            .holds
+            .update_records(&state.holds, &Vec::from_iter((0..state.holds.len() as u32).step_by(FANOUT)));
+        summaries.sequence_owners.update_length(&state.trade_sequences);
+        summaries
     }
 
-    /// No deadline that the block has reached remains, unless the block receipt has used its quota.
-    pub(super) fn check_deadlines(
+    /// Follows `state` after `changes` were either applied or reverted.
+    pub fn update_tables(&mut self, state: &State, changes: &MinorChanges) {
+        self.sequence_owners.update_length(&state.trade_sequences);
+        self.holds.update_records(&state.holds, &changes.holds.indexes);
+    }
+
+    /// No hold whose deadline the block has reached remains, unless the block receipt has used its quota.
+    pub(super) fn check_hold_deadlines(
         &self,
         state: &State,
         header: &BlockHeader,
         block_receipt: Receipt,
     ) -> Verdict {
-        let (slot, keeps_deadline) = (header.slot, header.get_rules().has_suspension);
         let is_due = |deadlines: &Earliest| is_any_reached(header, *deadlines);
         let expiries = block_receipt.iter_events().filter(|event| matches!(event, Event::HoldClosed { .. }));
-        if expiries.count() < EXPIRY_QUOTA {
-            let is_expired = |_, hold: &Hold| is_due(&hold.summarize_record());
-            let hold = self.holds.find_record(&state.holds, is_due, is_expired);
-            ensure_invariant!(10, hold.is_none(), "{hold:?} is live after slot {slot}");
-        }
-        if block_receipt.event_count < BLOCK_EVENT_QUOTA {
-            for (market, (summaries, book)) in self.books.iter().zip(&state.books).enumerate() {
-                let has_expired = |summary: &OrderSummary| is_due(&summary.expiry);
-                let is_expired = |_, order: &Order| has_expired(&order.summarize_record());
-                let order = summaries.orders.find_record(&book.orders, has_expired, is_expired);
-                ensure_invariant!(
-                    10,
-                    order.is_none(),
-                    "{order:?} of market {market} rests after slot {slot}"
-                );
-                let has_due_seat =
-                    |deadlines: &[Earliest; 2]| is_due(&deadlines[usize::from(keeps_deadline)]);
-                let is_scheduled = |_, seat: &Seat| has_due_seat(&seat.summarize_record());
-                let seat = summaries.seats.find_record(&book.seats, has_due_seat, is_scheduled);
-                ensure_invariant!(
-                    10,
-                    seat.is_none(),
-                    "{seat:?} of market {market} was not cancelled in slot {slot}"
-                );
-            }
+        if self.holds.get_root().is_some_and(is_due) && expiries.count() < EXPIRY_QUOTA {
+            let hold =
+                self.holds.find_record(&state.holds, is_due, |_, hold| is_due(&hold.summarize_record()));
+            ensure_invariant!(
+                10,
+                hold.is_none(),
+                "{hold:?} is live after slot {} and time {}",
+                header.slot,
+                header.timestamp_ms
+            );
         }
         Ok(())
     }

@@ -34,37 +34,33 @@ fn find_violation(
         Draft { signers: vec![(3, key_seed)], ..chain.draft_transaction(3, extra_instruction) },
     ];
     let block = chain.check_entries(&drafts.map(|draft| chain.sign_draft(&draft)));
-    let (_, mut state, _) = load_state(&chain.write_snapshot()[..], None).unwrap();
-    let (mut summaries, mut history) = (Summaries::from_state(&state), History::from_state(&state));
-    let mut receipts = run_block(&mut state, &block, None);
-    corrupt(&mut state, &mut receipts);
-    check_block(&mut state, &mut summaries, &mut history, &block, &receipts)
+    check_run(&chain, &block, |state| {
+        let mut receipts = run_block(state, &block, None);
+        corrupt(state, &mut receipts);
+        receipts
+    })
 }
 
-/// Returns the number of the violated invariant.
-pub(super) fn check_block(
-    state: &mut State,
-    summaries: &mut Summaries,
-    history: &mut History,
+/// Lets `run` execute `block` on a copy of the state of `chain`, and returns the number of the violated invariant.
+pub(super) fn check_run(
+    chain: &Chain,
     block: &CheckedBlock,
-    receipts: &Receipts,
+    run: impl FnOnce(&mut State) -> Receipts,
 ) -> Option<u8> {
+    let (_, mut state, commitment) = load_state(&chain.write_snapshot()[..], None).unwrap();
+    state.genesis = chain.auditor.state.genesis.clone();
+    let (mut summaries, mut history) = (Summaries::from_state(&state), History::from_state(&state));
+    let (receipts, state) = (&run(&mut state), &state);
     let (wallets, accounts) = (&state.wallets.list_changes(), &state.accounts.list_changes());
     let changes = &state.list_minor_changes();
-    state.clear_logs();
-    let execution = Execution { state: &*state, changes, block, receipts, fault: None };
+    let execution = Execution { state, changes, block, receipts, fault: None };
     let mut excerpt = StateExcerpt::new(state, &mut history.acceptance_filter, block, receipts);
     excerpt.add_policies(state, &history.acceptance_filter, &wallets.before, &accounts.after);
     let payment_logs = ExpectedLogs::new(&state.extensions, &changes.extensions, block, receipts);
     let verdicts = [
-        execution.check_totals(accounts),
-        execution.check_markets(summaries),
-        Execution { state: &excerpt, changes, block, receipts, fault: None }.check_payments(
-            wallets,
-            accounts,
-            payment_logs,
-            history,
-        ),
+        execution.check_summaries(&mut summaries),
+        commitment.books.lock().apply_block(&state.book_journal, execution.with_state(accounts), false).1,
+        execution.with_state(&excerpt).check_payments(wallets, accounts, payment_logs, &mut history),
     ];
     merge_verdicts(verdicts).err().map(|violation| violation.invariant)
 }
@@ -91,7 +87,7 @@ fn correct_block_passes() {
 #[test]
 fn value_is_conserved_per_asset() {
     assert_violation(1, |state| state.accounts.update_record(10, |account| account.balance += 1));
-    assert_violation(1, |state| state.books[0].seats.update_record(0, |seat| seat.quote.free += 1));
+    assert_violation(1, |state| state.edit_book(0).seats.update_record(0, |seat| seat.quote.free += 1));
     assert_violation(1, |state| move_balance(state, 4, 5, 1));
     assert_violation(1, |state| state.accounts.update_record(10, |account| account.asset = 2));
     let raise_supply = |state: &mut State| {
@@ -115,16 +111,16 @@ fn held_amounts_match_holds() {
 
 #[test]
 fn locked_funds_match_orders() {
-    assert_violation(3, |state| state.books[0].orders.update_record(0, |order| *order = Order::zeroed()));
-    assert_violation(3, |state| state.books[0].orders.update_record(1, |order| order.quantity += 1));
+    assert_violation(3, |state| state.edit_book(0).orders.update_record(0, |order| *order = Order::zeroed()));
+    assert_violation(3, |state| state.edit_book(0).orders.update_record(1, |order| order.quantity += 1));
     assert_violation(3, |state| {
-        state.books[0].seats.update_record(0, |seat| seat.order_count_and_is_timed += 1)
+        state.edit_book(0).seats.update_record(0, |seat| seat.order_count_and_is_timed += 1)
     });
 }
 
 #[test]
 fn book_is_not_crossed() {
-    assert_violation(4, |state| state.books[0].orders.update_record(1, |order| order.price = 5));
+    assert_violation(4, |state| state.edit_book(0).orders.update_record(1, |order| order.price = 5));
 }
 
 #[test]
@@ -133,9 +129,9 @@ fn funds_leave_only_with_authorization() {
     assert_violation(5, |state| move_balance(state, 4, 10, 1));
     assert_violation(5, |state| state.accounts.update_record(7, |account| account.wallet = 3));
     assert_violation(5, |state| state.wallets.update_record(2, |wallet| wallet.key[0] ^= 1));
-    assert_violation(5, |state| state.books[0].orders.update_record(1, |order| order.price = 15));
+    assert_violation(5, |state| state.edit_book(0).orders.update_record(1, |order| order.price = 15));
     assert_violation(5, |state| {
-        state.books[0].seats.update_record(0, |seat| seat.base.free -= 1);
+        state.edit_book(0).seats.update_record(0, |seat| seat.base.free -= 1);
         state.accounts.update_record(10, |account| account.balance += 1);
     });
     assert_violation(5, |state| {

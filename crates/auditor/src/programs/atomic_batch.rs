@@ -24,12 +24,16 @@ impl Interpreter<'_> {
     ) -> Outcome {
         require_condition(!instructions.is_empty(), Code::InvalidParameter)?;
         let savepoint = self.receipts.get_savepoint();
-        self.visit_writable_tables(instructions, |table| table.set_savepoint());
+        self.state.accounts.set_savepoint();
+        self.state.markets.set_savepoint();
+        self.state.book_journal.set_savepoint();
         self.max_event_count = self.receipts.event_count + compute_event_limit(instructions);
         let outcome = self.run_batched_instructions(transaction, instructions);
         self.max_event_count = u32::MAX;
+        self.state.book_journal.end_savepoint(outcome.is_err(), &mut self.state.books);
         if outcome.is_err() {
-            self.visit_writable_tables(instructions, |table| table.revert_to_savepoint());
+            self.state.accounts.revert_to_savepoint();
+            self.state.markets.revert_to_savepoint();
             self.receipts.discard_events(savepoint);
         }
         outcome
@@ -53,17 +57,5 @@ impl Interpreter<'_> {
         }
         self.receipt_index = first_skip_code;
         Ok(())
-    }
-
-    /// Calls `visit` at least once with each table that `instructions` can write.
-    fn visit_writable_tables(&mut self, instructions: &[Instruction], visit: impl Fn(&mut dyn Revertible)) {
-        visit(&mut self.state.accounts);
-        visit(&mut self.state.markets);
-        for market in instructions.iter().filter_map(Instruction::find_market) {
-            if let Some(book) = self.state.books.get_mut(market as usize) {
-                visit(&mut book.seats);
-                visit(&mut book.orders);
-            }
-        }
     }
 }

@@ -3,12 +3,12 @@
 use bytemuck::Zeroable;
 
 use super::{Outcome, require_condition};
+use crate::book_table::BookWriter;
 use crate::deadline::{Clock, Deadline};
 use crate::prefetch::prefetch_item;
 use crate::receipts::{Code, EventTag, Receipts};
 use crate::records::{BUY, MAX_MARKET_ORDERS, Market, Order, SELL, Seat};
 use crate::rules::Rules;
-use crate::state::Book;
 use crate::table::LoggedTable;
 use crate::transaction::{NewOrder, Quote};
 
@@ -40,7 +40,7 @@ pub struct MarketContext<'a> {
     /// The record as of the start of the instruction; only `next_sequence` can be stale.
     pub market: Market,
     pub markets: &'a mut LoggedTable<Market>,
-    pub book: &'a mut Book,
+    pub book: BookWriter<'a>,
     pub receipts: &'a mut Receipts,
     pub max_event_count: u32,
 }
@@ -168,7 +168,7 @@ impl MarketContext<'_> {
     pub fn reduce_order(&mut self, index: u32, remaining: u64) {
         let order = self.book.orders[index as usize];
         if order.quantity <= remaining {
-            return;
+            return self.book.orders.touch_record(index);
         }
         let removed_quantity = order.quantity - remaining;
         let amount = self.compute_payment(order.get_side(), order.price, removed_quantity);
@@ -209,15 +209,18 @@ impl MarketContext<'_> {
                 .for_each(|side| orders.get_lookup().get_side(side).prefetch_position(index));
             queue.push((0, index));
         }
-        queue.retain_mut(|(sequence, index)| {
+        for (sequence, index) in &mut queue {
             let order = &orders[*index as usize];
             orders.get_lookup().get_side(order.get_side()).prefetch_node(*index);
             *sequence = order.sequence;
-            is_selected(order)
-        });
+        }
         queue.sort_unstable();
         for (_, index) in queue {
-            self.cancel_order(index);
+            if is_selected(&self.book.orders[index as usize]) {
+                self.cancel_order(index);
+            } else {
+                self.book.orders.touch_record(index);
+            }
         }
     }
 

@@ -4,6 +4,7 @@ use bytemuck::Zeroable;
 
 use super::book::{MarketContext, get_opposite};
 use super::{Interpreter, Outcome, require_condition};
+use crate::book_table::BookWriter;
 use crate::receipts::{Code, EventTag};
 use crate::records::{Account, BUY, Deadline, SELL, Seat};
 use crate::transaction::{NewOrder, Quote, TimeInForce, Transaction};
@@ -20,7 +21,7 @@ impl Interpreter<'_> {
             market_id,
             market: *self.state.markets.find_record(market_id).ok_or(Code::UnknownMarket)?,
             markets: &mut self.state.markets,
-            book: &mut self.state.books[market_id as usize],
+            book: BookWriter::new(market_id, &mut self.state.books, &mut self.state.book_journal),
             receipts: &mut self.receipts,
             max_event_count: self.max_event_count,
         })
@@ -85,10 +86,10 @@ impl Interpreter<'_> {
         if !seats.get_lookup().by_wallet.contains_key(&sender) {
             self.check_capacity(seats.len(), |capacity| capacity.max_seats / market_count)?;
         }
-        let context = self.get_market_context(market_id)?;
+        let mut context = self.get_market_context(market_id)?;
         let seat_index = match context.find_seat(sender) {
             Ok((index, _)) => index,
-            Err(_) => context.book.seats.append_record(Seat { wallet: sender, ..Seat::zeroed() }),
+            Err(_) => context.book.seats.store_record(None, Seat { wallet: sender, ..Seat::zeroed() }),
         };
         context.book.seats.update_record(seat_index, |seat| seat.get_funds_mut(side).free += amount);
         self.debit_account(account_id, amount);
@@ -103,7 +104,7 @@ impl Interpreter<'_> {
         amount: u64,
     ) -> Outcome {
         let (_, side) = self.check_seat_transfer(sender, market_id, account_id, amount)?;
-        let context = self.get_market_context(market_id)?;
+        let mut context = self.get_market_context(market_id)?;
         let (seat_index, mut seat) = context.find_seat(sender)?;
         require_condition(seat.get_funds_mut(side).free >= amount, Code::InsufficientFunds)?;
         context.book.seats.update_record(seat_index, |seat| seat.get_funds_mut(side).free -= amount);
@@ -234,7 +235,7 @@ impl Interpreter<'_> {
     }
 
     pub(super) fn schedule_cancel(&mut self, sender: u32, market_id: u32, deadline: Deadline) -> Outcome {
-        let context = self.get_market_context(market_id)?;
+        let mut context = self.get_market_context(market_id)?;
         let (seat_index, seat) = context.find_seat(sender)?;
         let has_stale_orders = context.rules.are_suspended_orders_stale
             && context.is_suspended(&seat)

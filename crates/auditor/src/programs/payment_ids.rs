@@ -71,7 +71,8 @@ impl Interpreter<'_> {
         open_log: &mut OpenLog,
         payment: &Payment,
     ) -> Outcome {
-        let checked_id = self.check_id(open_log, payment, true).map_err(|(code, earlier)| {
+        let key = PaymentKey::new(open_log.log.wallet, payment.id);
+        let checked_id = self.check_id(open_log, payment, key, true).map_err(|(code, earlier)| {
             self.report_repeat(open_log, earlier);
             code
         })?;
@@ -87,9 +88,12 @@ impl Interpreter<'_> {
             Instruction::CancelPayments => (&[][..], Code::PaymentCancelled),
             _ => (&[][..], Code::Applied),
         };
-        for (index, payment) in payments.iter().enumerate() {
+        let (payment_index, wallet) = (&self.state.payment_index, open_log.log.wallet);
+        let keys =
+            Vec::from_iter(payments.iter().map(|payment| payment_index.prefetch_key(wallet, payment.id)));
+        for (index, (payment, key)) in payments.iter().zip(keys).enumerate() {
             self.prefetch_payees(legs, index);
-            match self.check_id(open_log, payment, !legs.is_empty()) {
+            match self.check_id(open_log, payment, key, !legs.is_empty()) {
                 Ok(checked_id) => {
                     let outcome = legs.get(index).map_or(Ok(()), |leg| self.run_transfer(transaction, *leg));
                     let failure = outcome.err().inspect(|code| self.report_failed_payment(index, *code));
@@ -114,9 +118,10 @@ impl Interpreter<'_> {
         &mut self,
         open_log: &mut OpenLog,
         payment: &Payment,
+        key: PaymentKey,
         is_payment: bool,
     ) -> Result<CheckedId, IdFailure> {
-        let (tables, key) = (&self.state.extensions, PaymentKey::new(open_log.log.wallet, payment.id));
+        let tables = &self.state.extensions;
         let earlier_record = self.state.payment_index.find_record(tables, &key);
         if let Some((index, record)) =
             earlier_record.map(|table_index| tables.get_payment_record(table_index))
@@ -192,10 +197,13 @@ impl Interpreter<'_> {
         let tables = &self.state.extensions;
         let page = tables.find_payment_page(log, log.first_index).expect("the log has a used page");
         let count = (log.length - log.first_index).min(PaymentPage::LENGTH.into());
-        for table_index in (PaymentPage::LENGTH * page..).take(count as usize) {
-            let key = PaymentKey::new(log.wallet, tables.payment_records[table_index as usize].payment_id);
-            self.state.payment_index.remove_record(&key, table_index);
-        }
+        let (start, index) = (PaymentPage::LENGTH * page, &mut self.state.payment_index);
+        let keys: [PaymentKey; PaymentPage::LENGTH as usize] = std::array::from_fn(|offset| {
+            index.prefetch_key(log.wallet, tables.payment_records[start as usize + offset].payment_id)
+        });
+        (start..)
+            .zip(&keys[..count as usize])
+            .for_each(|(table_index, key)| index.remove_record(key, table_index));
         log.first_index += count;
         page
     }

@@ -2,11 +2,11 @@
 
 use super::{Interpreter, Outcome, require_condition};
 use crate::ZERO;
+use crate::book_table::Book;
 use crate::receipts::{Code, EventTag};
 use crate::records::{
     ACTIVE, Account, Asset, MAX_ASSETS, MAX_MARKETS, MAX_TABLE_LENGTH, Market, NONE, Wallet,
 };
-use crate::state::Book;
 use crate::transaction::Transaction;
 
 const MAX_DECIMALS: u8 = 18;

@@ -23,6 +23,7 @@ use bytemuck::Pod;
 
 use crate::acceptance_filter::AcceptanceFilter;
 use crate::auditor::Head;
+use crate::book_table::{Book, BookJournal};
 use crate::column::{Column, map_address_space};
 use crate::commitment::{
     Commit, Commitment, EMPTY_COMMIT, TableTree, encode_commit, hash_market, hash_state, is_leaf,
@@ -37,7 +38,7 @@ use crate::records::{
     Account, Global, HoldTerms, Limits, MAX_ASSETS, MAX_MARKETS, MAX_TABLE_LENGTH, PaymentLog, PaymentPage,
     PaymentRecord, Policy, Record, TemporarySequence, TradeSequence, Wallet,
 };
-use crate::state::{Book, Settings, State, Table};
+use crate::state::{Settings, State, Table};
 use crate::table::LoggedTable;
 use crate::validators::Governance;
 use crate::{Hash, ZERO};
@@ -384,6 +385,7 @@ pub(crate) fn load_state(
         wallet_hold_counts,
         markets,
         books,
+        book_journal: BookJournal::default(),
         extensions,
         payment_index: PaymentIndex::create_empty(),
         acceptance_filter: AcceptanceFilter::default(),
