@@ -200,7 +200,7 @@ impl Book {
         let prior = std::mem::replace(&mut self.seats[index as usize], seat);
         let get_key =
             |seat: &Seat| Some((usize::from(seat.get_order_count() > 0), seat.get_scheduled_cancel()?));
-        if get_key(&prior) != get_key(&seat) {
+        if prior.cancel_field | seat.cancel_field != 0 && get_key(&prior) != get_key(&seat) {
             if let Some((queue_index, expiry)) = get_key(&prior) {
                 self.scheduled_cancels[queue_index].remove_index(expiry, index);
             }

@@ -31,6 +31,14 @@ struct ExtensionHashes {
     terms_hashes: Vec<TermsHash>,
 }
 
+impl ExtensionHashes {
+    #[inline(never)]
+    fn new(body: &TransactionBody, sender_key: &PublicKey) -> Box<Self> {
+        let sequence = body.get_temporary_sequence().map(|id| (id, id.compute_name(sender_key)));
+        Box::new(Self { sequence, terms_hashes: body.list_terms_hashes_with(mesa_crypto::hash_inputs) })
+    }
+}
+
 impl VerifiedTransaction {
     #[inline]
     pub(crate) fn get_temporary_sequence(&self) -> Option<(TemporarySequenceId, SequenceName)> {
@@ -83,13 +91,8 @@ impl Entry {
         };
         let static_cost = (transaction.compute_static_cost() + discard_cost) as u32;
         let Transaction { body, authorizations, .. } = transaction;
-        let hashes = body.extension.as_ref().map(|extension| {
-            let sequence = extension.sequence.map(|id| (id, id.compute_name(&authorizations[0].public_key)));
-            Box::new(ExtensionHashes {
-                sequence,
-                terms_hashes: body.list_terms_hashes_with(mesa_crypto::hash_inputs),
-            })
-        });
+        let hashes =
+            body.extension.is_some().then(|| ExtensionHashes::new(&body, &authorizations[0].public_key));
         let transaction = VerifiedTransaction {
             hashes,
             is_declared: body.declares_required_resources(),

@@ -46,7 +46,10 @@ impl PaymentIndex {
 
     #[inline]
     pub(crate) fn hash_id(&self, wallet: WalletId, id: &PaymentId) -> IdHash {
-        IdHash(self.hasher.hash_one((wallet.0, id.0)))
+        let (head, tail) = id.0.split_at(size_of::<u128>());
+        let (head, tail): (u128, u32) =
+            (bytemuck::pod_read_unaligned(head), bytemuck::pod_read_unaligned(tail));
+        IdHash(self.hasher.hash_one((head, tail, wallet.0)))
     }
 
     /// Returns the table index that is stored under `hash`, and for which `has_key` holds.
@@ -55,6 +58,12 @@ impl PaymentIndex {
         let (shard_index, short_hash) = split_hash(hash);
         let is_match = |entry: &IndexEntry| entry.short_hash == short_hash && has_key(entry.record_index);
         Some(self.shards[shard_index].find(expand_hash(short_hash), is_match)?.record_index)
+    }
+
+    /// Loads the entries of `hashes` into the cache. These lookups are independent, so their cache misses overlap.
+    #[inline]
+    pub(crate) fn prefetch_entries(&self, hashes: impl Iterator<Item = IdHash>) {
+        hashes.for_each(|hash| _ = std::hint::black_box(self.find_record(hash, |_| true)));
     }
 
     /// Replaces the table index `prior` under `hash` with `current`. It does nothing if `prior` is not stored.

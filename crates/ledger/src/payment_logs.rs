@@ -167,6 +167,11 @@ impl PaymentLogs {
         IdLookup { hash, record_index: self.ids.find_record(hash, has_key) }
     }
 
+    /// Loads what [`Self::find_id`] will read for each id of `identity` into the cache.
+    pub(crate) fn prefetch_ids(&self, wallet: WalletId, identity: &Identity) {
+        self.ids.prefetch_entries(identity.iter_ids().map(|id| self.ids.hash_id(wallet, &id)));
+    }
+
     /// Returns the record that `lookup` found, with its index in the log.
     #[inline]
     pub(crate) fn read_latest_record(&self, lookup: IdLookup) -> Option<(u64, PaymentRecord)> {
@@ -214,8 +219,14 @@ impl PaymentLogs {
     fn evict_oldest_page(&mut self, log: &mut PaymentLog) -> u32 {
         let (page_index, _) =
             self.find_page(log, log.first_index).expect("a log without a spare page has a used one");
-        for index in list_page_records(page_index, log.length - log.first_index) {
-            let hash = self.ids.hash_id(log.wallet, &self.records.as_table().read(index).payment_id);
+        let hashes: [IdHash; RECORDS_PER_PAGE as usize] = std::array::from_fn(|offset| {
+            self.ids.hash_id(
+                log.wallet,
+                &self.records.as_table().read(page_index * RECORDS_PER_PAGE + offset as u32).payment_id,
+            )
+        });
+        self.ids.prefetch_entries(hashes.into_iter());
+        for (index, hash) in list_page_records(page_index, log.length - log.first_index).zip(hashes) {
             self.ids.replace_record(hash, Some(index), None);
         }
         log.first_index = log.length.min(log.first_index + PAGE_LENGTH);

@@ -109,8 +109,18 @@ impl TransactionBody {
     }
 
     /// Checks that the instruction permits the number of payment ids. Decoding calls it.
-    #[inline]
+    #[inline(always)]
     pub fn check_id_count(&self) -> Result<(), MalformedTransaction> {
+        // Only instructions of rules version 7 require an id.
+        if self.extension.is_none() && self.instruction.get_min_rules_version() < 7 {
+            Ok(())
+        } else {
+            self.compare_id_count()
+        }
+    }
+
+    #[inline(never)]
+    fn compare_id_count(&self) -> Result<(), MalformedTransaction> {
         let (counts, permits_none) = self.instruction.get_id_counts(self.get_temporary_sequence().is_some());
         let actual = self.get_identity().count_ids();
         if counts.contains(&actual) || permits_none && matches!(self.get_identity(), Identity::None) {

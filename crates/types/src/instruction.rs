@@ -498,7 +498,13 @@ impl Instruction {
             | Self::ExtendHold { .. }
             | Self::CaptureHoldPart { .. }
             | Self::SetMarketStatus { .. } => 5,
-            Self::AtomicBatch(parts) => parts.iter().map(Self::get_min_rules_version).fold(5, u8::max),
+            // A recursive call would prevent inlining.
+            Self::AtomicBatch(parts) => {
+                let is_timed = |part: &Self| {
+                    matches!(part, Self::PlaceTimedOrder { .. } | Self::ScheduleTimedCancel { .. })
+                };
+                if parts.iter().any(is_timed) { 7 } else { 5 }
+            }
             Self::PlaceTimedHold { .. }
             | Self::ExtendTimedHold { .. }
             | Self::PlaceTimedOrder { .. }

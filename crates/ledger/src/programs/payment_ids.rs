@@ -77,6 +77,7 @@ impl Context<'_> {
         let open = logs.open_log(self.get_sender()).ok_or(Code::NoPaymentLog)?;
         let mut session = LogSession { open, position, is_on_chain: None };
         if instruction.has_result_per_id() {
+            logs.prefetch_ids(self.get_sender(), transaction.body.get_identity());
             let is_payment = matches!(instruction, Instruction::TransferBatch { .. });
             for (index, (id, terms_hash)) in ids.enumerate() {
                 match session.check_id(&logs, &id, terms_hash, is_payment) {
