@@ -102,7 +102,10 @@ impl Acceptor {
     pub fn new(router: Router, clients: Arc<ClientTable>, backend: Option<Arc<Backend>>) -> Arc<Self> {
         let config = backend.as_ref().map(|backend| &backend.config);
         let tls = clients.endpoint.tls.get().zip(config).map(|(tls, config)| {
-            (tls.clone(), ReadPool::start(QueueId::LargeMessages, "rpc-handshake", config.read_threads.div_ceil(2)))
+            (
+                tls.clone(),
+                ReadPool::start(QueueId::LargeMessages, "rpc-handshake", config.read_threads.div_ceil(2)),
+            )
         });
         let max_connections = clients.max_connections;
         Arc::new(Self {

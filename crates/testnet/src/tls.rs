@@ -113,7 +113,10 @@ impl NetworkDirectory {
         };
         write_file("ca.pem", issuer.pem())?;
         for (name, subject_names) in [("node", node_names), ("client", vec!["client".to_owned()])] {
-            let (mut params, key) = (CertificateParams::new(subject_names)?, KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?);
+            let (mut params, key) = (
+                CertificateParams::new(subject_names)?,
+                KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?,
+            );
             params.distinguished_name.push(DnType::CommonName, format!("Mesa test {name}"));
             params.use_authority_key_identifier_extension = true;
             write_file(&format!("{name}.pem"), params.signed_by(&key, &issuer)?.pem())?;
