@@ -31,6 +31,8 @@ const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(500);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 const CONNECTION_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_AFTER_MS: u64 = 20;
+/// The messages that an idle link sends without a pause.
+const SEND_BURST_COUNT: u32 = 4;
 
 /// The settings of a [`Forwarder`].
 #[derive(Clone, Copy, Debug)]
@@ -41,7 +43,7 @@ pub struct ForwarderOptions {
     pub timeout: Duration,
     /// The least delay of a validator at which its transactions also go to another.
     pub hedge_delay: Duration,
-    /// The least interval between two messages to one validator.
+    /// The least mean interval between two messages to one validator.
     pub send_interval: Duration,
     /// See [`StreamSender::set_early_outcomes`].
     pub early_outcomes: bool,
@@ -323,7 +325,7 @@ impl Shared {
     }
 
     async fn write_batches(&self, index: usize, mut sender: StreamSender) -> Result<Infallible, ClientError> {
-        let mut next_sequence = 0;
+        let (mut next_sequence, mut due_time) = (0, Instant::now());
         loop {
             self.batch_signals[index].notified().await;
             let batch = {
@@ -340,8 +342,13 @@ impl Shared {
                 // A backlog must not delay the ticks or the replies.
                 self.batch_signals[index].notify_one();
                 tokio::task::yield_now().await;
-            } else if !batch.transactions.is_empty() && !self.options.send_interval.is_zero() {
-                tokio::time::sleep(self.options.send_interval).await;
+            } else if !batch.transactions.is_empty() {
+                // A token bucket, so that only a busy link pauses.
+                let (now, burst_time) = (Instant::now(), self.options.send_interval * SEND_BURST_COUNT);
+                due_time = due_time.max(now) + self.options.send_interval;
+                if due_time > now + burst_time {
+                    tokio::time::sleep_until((due_time - burst_time).into()).await;
+                }
             }
         }
     }

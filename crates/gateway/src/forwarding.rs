@@ -69,11 +69,16 @@ impl Forwarding {
         ))
     }
 
-    pub fn forward_transactions(&self, transactions: &[Bytes]) -> Vec<Result<Admission, Refusal>> {
+    pub fn forward_transactions(
+        &self,
+        transactions: &[Bytes],
+        wait_for_predecessors: &dyn Fn(),
+    ) -> Vec<Result<Admission, Refusal>> {
         let committee = self.sets.get_committee(self.store.get_position(ReadLevel::Confirmed).slot);
         let (entries, rules_version) =
             (transactions.iter().map(AsRef::as_ref), self.rules_version.load(Ordering::Relaxed));
         let (slot, verdicts) = validate_transactions(&committee, &self.store, rules_version, entries);
+        wait_for_predecessors();
         let (mut pending, mut results) = (self.pending.lock(), Vec::with_capacity(verdicts.len()));
         for verdict in verdicts {
             results.push(verdict.and_then(|(transaction, sender)| {
@@ -101,7 +106,7 @@ impl Forwarding {
     ) {
         let (header, mut pending) = (block.get_header(), self.pending.lock());
         self.rules_version.store(header.rules_version, Ordering::Relaxed);
-        pending.confirmed_slot = header.slot;
+        pending.start_slot(header.slot);
         for (entry, receipt) in block.iter_entries().zip(receipts.iter()) {
             if let Some(envelope) = Envelope::peek(entry).filter(|_| !receipt.get_code().is_rejection()) {
                 pending.advance_sequence(envelope.get_sequence(), envelope.nonce.saturating_add(1));
@@ -172,7 +177,7 @@ impl Forwarding {
                     ForwarderEvent::TimedOut { tag } => (tag, OVERLOADED.into()),
                     _ => continue,
                 };
-                let admission = self.pending.lock().remove_transaction(tag);
+                let admission = self.pending.lock().remove_refused(tag);
                 server.notify_refused(admission.as_slice(), &error);
             }
         }

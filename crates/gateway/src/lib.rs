@@ -19,6 +19,7 @@ mod endpoint;
 mod execution;
 mod follower;
 mod forwarding;
+mod forwarding_limit;
 mod freshness;
 mod link;
 mod monitor;

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use mesa_api::{ChainEnd, DiskStatus, NodeStatus};
 use mesa_guard::Guard;
+use mesa_node::admission::{find_backlogged, find_urgent};
 use mesa_node::api::{collect_process_status, request_proof};
 use mesa_node::feed::BlockFeed;
 use mesa_rpc::{Admission, FollowerSocket, Node, PendingStatus, Refusal, Unavailable};
@@ -34,16 +35,38 @@ pub(crate) struct GatewayNode {
 }
 
 impl Node for GatewayNode {
-    fn submit(&self, transactions: &[Bytes]) -> Vec<Result<Admission, Refusal>> {
+    fn submit(
+        &self,
+        transactions: &[Bytes],
+        wait_for_predecessors: &dyn Fn(),
+    ) -> Vec<Result<Admission, Refusal>> {
         let refusal = match (&self.forwarding, self.get_chain_end(), self.freshness.check_readable()) {
             (None, None, _) => Refusal::ReadOnly,
             (None, Some(end), _) => Refusal::ChainEnded { successor: end.successor_chain_id },
             (Some(_), _, Err(cause)) => Refusal::Unavailable(cause),
             // A gateway that is cut off from the validators sends its clients to another one.
             (Some(_), ..) if !self.freshness.is_current() => Refusal::Unavailable(Unavailable::CatchingUp),
-            (Some(forwarding), ..) => return forwarding.forward_transactions(transactions),
+            (Some(forwarding), ..) => {
+                return forwarding.forward_transactions(transactions, wait_for_predecessors);
+            }
         };
         vec![Err(refusal); transactions.len()]
+    }
+
+    fn is_congested(&self) -> bool {
+        self.forwarding.as_ref().is_some_and(|forwarding| forwarding.pending.lock().is_congested())
+    }
+
+    fn find_backlogged(&self, transactions: &[Bytes]) -> Vec<bool> {
+        let Some(forwarding) = &self.forwarding else { return vec![false; transactions.len()] };
+        let pending = forwarding.pending.lock();
+        find_backlogged(transactions, |envelope| pending.find_position(envelope))
+    }
+
+    fn find_urgent(&self, transactions: &[Bytes]) -> Vec<bool> {
+        let Some(forwarding) = &self.forwarding else { return vec![false; transactions.len()] };
+        let pending = forwarding.pending.lock();
+        find_urgent(transactions, |envelope| pending.find_position(envelope))
     }
 
     fn find_pending(&self, id: &TransactionId) -> Option<PendingStatus> {

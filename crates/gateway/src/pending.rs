@@ -7,10 +7,14 @@ use std::ops::{Add, Sub};
 use std::time::Instant;
 
 use bytes::Bytes;
-use mesa_node::admission::{OVERLOADED, SenderState, has_discard_capacity};
+use mesa_node::admission::{OVERLOADED, QueuePosition, SenderState, has_discard_capacity};
 use mesa_rpc::{Admission, PendingStatus, Refusal};
 use mesa_types::{AccountId, Envelope, SequenceId, Slot, Transaction, TransactionId};
 
+use crate::forwarding_limit::ForwardingLimit;
+
+/// After a validator's refusal, later nonces of its sequence are refused for this many slots. It is below the retry hint.
+const REFUSAL_SLOTS: u64 = 6;
 /// An eighth of the capacity is reserved for sequences that hold at most this fraction of it.
 const SMALL_SENDER_DIVISOR: usize = 2_048;
 
@@ -25,6 +29,8 @@ struct PendingSequence {
     tags: BTreeMap<u64, u64>,
     /// The lowest nonce that is neither consumed nor in `tags`.
     missing_nonce: u64,
+    /// The successors of a refused nonce are refused before this slot.
+    refusal_end_slot: Slot,
 }
 
 impl PendingSequence {
@@ -50,6 +56,8 @@ pub(crate) struct OutcomeReport {
 struct PendingEntry {
     admission: Admission,
     bytes: Bytes,
+    /// The confirmed slot at its admission.
+    start_slot: Slot,
     report: Option<OutcomeReport>,
     /// Whether no earlier nonce of its sequence is missing.
     is_runnable: bool,
@@ -83,18 +91,19 @@ struct PendingEntries {
 }
 
 impl PendingEntries {
-    fn insert_entry(&mut self, tag: u64, admission: Admission, bytes: Bytes) {
+    fn insert_entry(&mut self, tag: u64, admission: Admission, bytes: Bytes, start_slot: Slot) {
         let envelope @ Envelope { fee, fee_account, .. } = admission.envelope;
-        self.by_tag.insert(tag, PendingEntry { admission, bytes, report: None, is_runnable: false });
+        self.by_tag
+            .insert(tag, PendingEntry { admission, bytes, start_slot, report: None, is_runnable: false });
         self.sequence_fees.update_total((envelope.get_sequence(), fee_account), fee, u128::add);
     }
 
-    fn remove_entry(&mut self, tag: u64) -> Option<Admission> {
+    fn remove_entry(&mut self, tag: u64) -> Option<PendingEntry> {
         self.set_runnable(tag, false);
-        let admission = self.by_tag.remove(&tag)?.admission;
-        let envelope @ Envelope { fee, fee_account, .. } = admission.envelope;
+        let entry = self.by_tag.remove(&tag)?;
+        let envelope @ Envelope { fee, fee_account, .. } = entry.admission.envelope;
         self.sequence_fees.update_total((envelope.get_sequence(), fee_account), fee, u128::sub);
-        Some(admission)
+        Some(entry)
     }
 
     fn set_runnable(&mut self, tag: u64, is_runnable: bool) {
@@ -131,7 +140,8 @@ pub(crate) struct PendingTable {
     entries: PendingEntries,
     sequences: HashMap<SequenceId, PendingSequence>,
     /// That of the last block whose transactions are removed.
-    pub confirmed_slot: Slot,
+    confirmed_slot: Slot,
+    limit: ForwardingLimit,
     capacity: usize,
 }
 
@@ -140,11 +150,42 @@ impl PendingTable {
         let (sequence_fees, sponsored_fees) = (FeeTotals(HashMap::new()), FeeTotals(HashMap::new()));
         let entries =
             PendingEntries { by_tag: HashMap::new(), runnable_count: 0, sequence_fees, sponsored_fees };
-        Self { entries, sequences: HashMap::new(), confirmed_slot: Slot::GENESIS, capacity }
+        Self {
+            entries,
+            sequences: HashMap::new(),
+            confirmed_slot: Slot::GENESIS,
+            limit: ForwardingLimit::default(),
+            capacity,
+        }
     }
 
     pub fn count_transactions(&self) -> usize {
         self.entries.by_tag.len()
+    }
+
+    /// Call it before the transactions of the block in `slot` are removed.
+    pub fn start_slot(&mut self, slot: Slot) {
+        self.confirmed_slot = slot;
+        self.limit.start_slot(slot);
+    }
+
+    /// Whether further transactions would only queue at the validators.
+    pub fn is_congested(&self) -> bool {
+        self.entries.runnable_count >= self.limit.get_limit()
+    }
+
+    /// Returns the position that a transaction with `envelope` would have. Only a validator finds a backlog, by refusing it.
+    pub fn find_position(&self, envelope @ &Envelope { nonce, .. }: &Envelope) -> QueuePosition {
+        let pending = self.sequences.get(&envelope.get_sequence());
+        match pending.filter(|pending| nonce >= pending.missing_nonce && !pending.tags.contains_key(&nonce)) {
+            Some(pending)
+                if nonce > pending.missing_nonce && self.confirmed_slot < pending.refusal_end_slot =>
+            {
+                QueuePosition::BehindBacklog
+            }
+            Some(pending) if pending.tags.range(nonce..).next().is_some() => QueuePosition::InGap,
+            _ => QueuePosition::Other,
+        }
     }
 
     /// Adds `admission`, with the state of its sender after `slot`. Returns false if it is pending already.
@@ -203,7 +244,7 @@ impl PendingTable {
         {
             return Err(Refusal::Unavailable(OVERLOADED));
         }
-        self.entries.insert_entry(tag, admission, bytes);
+        self.entries.insert_entry(tag, admission, bytes, self.confirmed_slot);
         let pending = self.sequences.entry(sequence).or_default();
         pending.tags.insert(nonce, tag);
         pending.advance_missing_nonce(next_nonce, &mut self.entries);
@@ -272,9 +313,18 @@ impl PendingTable {
         reports
     }
 
+    /// Removes a transaction that the validators have refused.
+    pub fn remove_refused(&mut self, tag: u64) -> Option<Admission> {
+        let admission = self.remove_transaction(tag)?;
+        if let Some(pending) = self.sequences.get_mut(&admission.envelope.get_sequence()) {
+            pending.refusal_end_slot = Slot(self.confirmed_slot.0 + REFUSAL_SLOTS);
+        }
+        Some(admission)
+    }
+
     /// Removes a transaction whose nonce is not consumed.
     pub fn remove_transaction(&mut self, tag: u64) -> Option<Admission> {
-        let admission @ Admission { envelope, .. } = self.entries.remove_entry(tag)?;
+        let admission @ Admission { envelope, .. } = self.entries.remove_entry(tag)?.admission;
         let pending =
             self.sequences.get_mut(&envelope.get_sequence()).expect("each transaction has its sequence");
         pending.tags.remove(&envelope.nonce);
@@ -293,7 +343,8 @@ impl PendingTable {
     pub fn advance_sequence(&mut self, sequence: SequenceId, next_nonce: u64) {
         let Some(pending) = self.sequences.get_mut(&sequence) else { return };
         while let Some(first) = pending.tags.first_entry().filter(|first| *first.key() < next_nonce) {
-            self.entries.remove_entry(first.remove()).expect("each tag has its transaction");
+            let entry = self.entries.remove_entry(first.remove()).expect("each tag has its transaction");
+            self.limit.record_confirmation(self.confirmed_slot.0 - entry.start_slot.0);
         }
         pending.advance_missing_nonce(next_nonce, &mut self.entries);
         if pending.tags.is_empty() {

@@ -19,6 +19,8 @@ pub(crate) struct LaneLimits {
     pub reserved_bytes: usize,
     /// The lane is congested while more than this waits in it and for it, without the backlogs.
     pub congested_bytes: usize,
+    /// Whether the executors limit the blocks.
+    pub is_throttled: bool,
 }
 
 /// Returns the send limit of an idle lane while blocks of `full_block_bytes` are full.
@@ -54,16 +56,21 @@ impl LaneLimits {
         let saturated_bytes = compute_base_bytes(config, full_block_bytes) + lane_bytes;
         let spare_bytes = compute_spare_share(config, pool, full_block_bytes);
         let congested_bytes = saturated_bytes / 3 + 3 * spare_bytes / 2;
+        let is_throttled = throttled_bytes.is_some();
         match can_broadcast {
             true => Self {
                 send_bytes: saturated_bytes + spare_bytes,
                 reserved_bytes: saturated_bytes.saturating_sub(spare_bytes) / 2,
                 congested_bytes,
+                is_throttled,
             },
             // Each leader is sent the pending entries again, so about one window of them suffices.
-            false => {
-                Self { send_bytes: saturated_bytes - lane_bytes / 2, reserved_bytes: 0, congested_bytes }
-            }
+            false => Self {
+                send_bytes: saturated_bytes - lane_bytes / 2,
+                reserved_bytes: 0,
+                congested_bytes,
+                is_throttled,
+            },
         }
     }
 }

@@ -24,6 +24,7 @@ use mesa_types::{Envelope, PayloadBuilder, SequenceId, Slot, ValidatorId, Wallet
 
 use crate::exchange::MAX_RELAY_GROUP_SIZE;
 use crate::exchange::wire::BatchId;
+use crate::outbox::is_leading_nonce;
 use crate::prediction::TipChange;
 use crate::{BATCH_BYTES, BATCH_LIFETIME_SLOTS, WalletTable};
 
@@ -59,6 +60,8 @@ pub(crate) struct PooledEntry {
     pub range: Range<u32>,
     /// The entries that directly follow it with its sequence's next nonces. They and it form a run.
     pub successor_count: u32,
+    /// Whether it was near its sequence's nonce at the chain tip, when the two were last compared.
+    pub is_leading: bool,
     state: EntryState,
 }
 
@@ -114,7 +117,9 @@ impl PooledBatch {
         let mut ordered_bytes = 0;
         self.preload_wallets(wallets);
         for entry in self.entries.iter_mut().filter(|entry| entry.state != EntryState::Discarded) {
-            let is_ordered = entry.nonce < wallets.predict_nonce(entry.get_sequence());
+            let tip_nonce = wallets.predict_nonce(entry.get_sequence());
+            let is_ordered = entry.nonce < tip_nonce;
+            entry.is_leading = is_leading_nonce(entry.nonce, tip_nonce);
             if is_ordered && entry.state == EntryState::Pending {
                 ordered_bytes += entry.range.len();
             }
@@ -243,6 +248,7 @@ impl Pool {
                 nonce,
                 range: start..end,
                 successor_count: 0,
+                is_leading: false,
                 state: EntryState::Pending,
             });
         }
@@ -253,6 +259,10 @@ impl Pool {
             if next.wallet == entry.wallet && next.nonce.checked_sub(1) == Some(entry.nonce) {
                 entry.successor_count = next.successor_count + 1;
             }
+        }
+        // Our own sequences were just read for this batch.
+        for entry in entries.iter_mut().filter(|_| origin == self.validator) {
+            entry.is_leading = is_leading_nonce(entry.nonce, wallets.predict_nonce(entry.get_sequence()));
         }
         let batch = PooledBatch { id, frames, entries, arrival_slot: self.next_slot, end_slot: None };
         let is_new = !batch.is_reached(wallets);

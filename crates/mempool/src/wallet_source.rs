@@ -8,7 +8,7 @@ use mesa_types::state::{TradeSequence, Wallet};
 use mesa_types::{StateDelta, WalletId};
 use parking_lot::RwLock;
 
-/// A cache that exceeds this many records between two confirmed blocks is cleared.
+/// A cache that exceeds this many records is cleared.
 const MAX_CACHED_RECORDS: usize = 1 << 16;
 
 /// The confirmed state. It has every block that the mempool has been given, and may have later ones.
@@ -55,7 +55,7 @@ impl WalletSource for MemoryWallets {
     }
 }
 
-/// The records that were read since the last confirmed block.
+/// The records that were read, and that no confirmed block has changed since.
 pub(crate) struct WalletCache {
     source: Box<dyn WalletSource>,
     wallets: RefCell<HashMap<WalletId, Option<Wallet>>>,
@@ -67,8 +67,14 @@ impl WalletCache {
         Self { source, wallets: RefCell::default(), trade_sequences: RefCell::default() }
     }
 
-    /// Call it for each confirmed block, so that no record is older than that block.
-    pub fn clear_records(&self) {
+    /// Call it for each confirmed block, so that no record is older than that block. The senders that wait for a later
+    /// block stay, because reading them again for each one would cost most when the backlog is longest.
+    pub fn remove_changed(&mut self, delta: &StateDelta) {
+        delta.wallets.0.iter().for_each(|(index, _)| _ = self.wallets.get_mut().remove(&WalletId(*index)));
+        self.trade_sequences.get_mut().clear();
+    }
+
+    fn clear_records(&self) {
         self.wallets.borrow_mut().clear();
         self.trade_sequences.borrow_mut().clear();
     }

@@ -88,7 +88,7 @@ impl WalletTable {
 
     /// Applies the next confirmed block.
     pub(crate) fn handle_confirmed(&mut self, executed: &ExecutedBlock) {
-        self.records.clear_records();
+        self.records.remove_changed(&executed.delta);
         self.rekeyed_wallets.clear();
         self.unpaid_sequences.clear();
         for (index, record) in &executed.delta.wallets.0 {

@@ -1,9 +1,9 @@
 //! Decides whether a transaction could apply to the confirmed state, before the mempool takes it.
 
 use bytes::Bytes;
-use mesa_crypto::{Committee, SignatureCheck};
+use mesa_crypto::{Committee, SignatureCheck, verify_signatures};
 use mesa_mempool::{Outbox, OutboxError, PendingTransaction};
-pub use mesa_mempool::{SenderState, has_discard_capacity};
+pub use mesa_mempool::{QueuePosition, SenderState, has_discard_capacity};
 use mesa_rpc::{Admission, Refusal, Unavailable};
 use mesa_storage::{ChainStore, ReadLevel, StateView};
 use mesa_types::block::LATEST_RULES_VERSION;
@@ -13,8 +13,6 @@ use mesa_types::{
 };
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::verification::verify_in_parallel;
-
 /// About one leader window, after which a full mempool has room again.
 pub const OVERLOADED: Unavailable = Unavailable::Overloaded { retry_after_ms: 100 };
 /// The number of insertions after which the outbox is released, so that a large batch does not delay the lane.
@@ -23,15 +21,18 @@ const INSERTIONS_PER_LOCK: usize = 128;
 type ValidTransaction = (PendingTransaction, SenderState);
 
 /// Validates `transactions` and inserts the valid ones into `outbox`. Returns one result per transaction.
+/// It calls `wait_for_predecessors` before the first insertion.
 pub fn admit_transactions(
     committee: &Committee,
     store: &ChainStore,
     outbox: &Mutex<Outbox>,
     transactions: &[Bytes],
+    wait_for_predecessors: &dyn Fn(),
 ) -> Vec<Result<Admission, Refusal>> {
     let rules_version = outbox.lock().get_rules_version();
     let (state_slot, verdicts) =
         validate_transactions(committee, store, rules_version, transactions.iter().map(AsRef::as_ref));
+    wait_for_predecessors();
     let mut verdicts = verdicts.into_iter();
     let mut results = Vec::with_capacity(transactions.len());
     while verdicts.len() > 0 {
@@ -41,6 +42,37 @@ pub fn admit_transactions(
         MutexGuard::unlock_fair(outbox);
     }
     results
+}
+
+/// Implements [`mesa_rpc::Node::find_backlogged`], given each envelope's position.
+pub fn find_backlogged(
+    transactions: &[Bytes],
+    find_position: impl Fn(&Envelope) -> QueuePosition,
+) -> Vec<bool> {
+    let is_backlogged = |envelope| find_position(&envelope) == QueuePosition::BehindBacklog;
+    transactions.iter().map(|bytes| Envelope::peek(bytes).is_some_and(is_backlogged)).collect()
+}
+
+/// Implements [`mesa_rpc::Node::find_urgent`], given each envelope's position. Nothing behind a backlog is urgent, because
+/// it would wait for that.
+pub fn find_urgent(transactions: &[Bytes], find_position: impl Fn(&Envelope) -> QueuePosition) -> Vec<bool> {
+    let is_urgent = |bytes: &Bytes| match Envelope::peek(bytes).map(|envelope| find_position(&envelope)) {
+        Some(QueuePosition::InGap) => true,
+        Some(QueuePosition::Other) => is_cancel(bytes),
+        Some(QueuePosition::BehindBacklog) | None => false,
+    };
+    transactions.iter().map(is_urgent).collect()
+}
+
+/// Whether `entry` only removes orders or a trade key.
+fn is_cancel(entry: &[u8]) -> bool {
+    /// The tags of `cancel_order`, `replace_quotes`, `reduce_order` and `revoke_trade_key`.
+    const CANCEL_TAGS: [u8; 4] = [12, 13, 27, 30];
+    Transaction::peek_instruction(entry).and_then(<[u8]>::first).is_some_and(|tag| CANCEL_TAGS.contains(tag))
+        && Transaction::decode(entry).is_ok_and(|transaction| match &transaction.body.instruction {
+            Instruction::ReplaceQuotes { quotes, .. } => quotes.is_empty(),
+            _ => true,
+        })
 }
 
 fn insert_transaction(
@@ -167,7 +199,7 @@ pub fn validate_transactions<'a>(
             Ok((entry, transaction, id, first_check..checks.len()))
         })
         .collect();
-    let verdicts = verify_in_parallel(&checks);
+    let verdicts = verify_signatures(&checks);
     let state = store.read_state(ReadLevel::Confirmed);
     let results = decoded
         .into_iter()

@@ -22,7 +22,8 @@ const STALE_WINDOW_TIMEOUTS: u32 = 10;
 pub fn build_rpc_config(settings: &NodeSettings<'_>) -> RpcConfig {
     let NodeSettings { tuning, genesis, .. } = settings;
     RpcConfig {
-        submission_threads: tuning.get_core_count().div_ceil(4),
+        submission_threads: tuning.get_core_count().div_ceil(2),
+        overload_grace_period: Duration::from_millis(genesis.window_timeout_ms),
         read_timeout: mesa_api::limits::compute_read_timeout(genesis.slot_duration_ms),
         stall_timeout: Duration::from_millis(genesis.window_timeout_ms) * STALE_WINDOW_TIMEOUTS,
         ..tuning.rpc.clone()

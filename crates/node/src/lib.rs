@@ -20,7 +20,6 @@ pub mod threads;
 pub mod tls;
 pub mod trusted_set;
 mod tuning;
-mod verification;
 
 pub use mesa_rpc::Access;
 pub use restart::RestartRequired;

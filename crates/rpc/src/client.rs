@@ -16,7 +16,7 @@ use parking_lot::RwLock;
 use tokio::sync::{Semaphore, SetOnce};
 
 use crate::access::Credentials;
-use crate::admission::INITIAL_SLICE_SIZE;
+use crate::admission::{ConnectionState, INITIAL_SLICE_SIZE, SourceLoad};
 use crate::backend::{RETRY_AFTER_MS, RpcResult};
 use crate::client_table::ClientTable;
 use crate::fair_queue::{QUEUE_COUNT, ServiceTimes};
@@ -85,6 +85,7 @@ pub(crate) struct Source {
     pub admission_time: parking_lot::Mutex<Instant>,
     /// The same for its rate of calls, in microseconds on the table's clock.
     pub call_time_us: AtomicU64,
+    pub load: parking_lot::Mutex<SourceLoad>,
     pub proof_permits: Semaphore,
     pub runtime_turns: Semaphore,
     /// The sum of the connections' `message_bytes`.
@@ -97,6 +98,7 @@ impl Source {
             id,
             admission_time: Instant::now().into(),
             call_time_us: 0.into(),
+            load: Default::default(),
             usage: Usage::default(),
             service_times: Default::default(),
             proof_permits: Semaphore::new(SOURCE_PROOF_LIMIT),
@@ -108,6 +110,8 @@ impl Source {
 
 pub(crate) struct ClientConnection {
     pub table: Arc<ClientTable>,
+    /// No other connection of this process has had it.
+    pub number: u64,
     socket_source: Arc<Source>,
     /// Set by the first request, before the client holds anything.
     pub client_source: OnceLock<Arc<Source>>,
@@ -121,6 +125,7 @@ pub(crate) struct ClientConnection {
     pub virtual_times: [AtomicU64; QUEUE_COUNT],
     /// The number of its transactions that one signature check takes at most.
     pub slice_size: AtomicUsize,
+    pub admission: parking_lot::Mutex<ConnectionState>,
     pub proof_permits: Semaphore,
     pub partial_response_permits: Semaphore,
     /// The total length of its `LargeMessage` values.
@@ -150,8 +155,10 @@ impl Drop for Charge {
 
 impl ClientConnection {
     pub fn new(table: &Arc<ClientTable>, source: Arc<Source>) -> Arc<Self> {
+        static NEXT_NUMBER: AtomicU64 = AtomicU64::new(0);
         Arc::new(Self {
             table: table.clone(),
+            number: NEXT_NUMBER.fetch_add(1, Relaxed),
             socket_source: source,
             client_source: OnceLock::new(),
             key_source: OnceLock::new(),
@@ -160,6 +167,7 @@ impl ClientConnection {
             usage: Usage::default(),
             virtual_times: Default::default(),
             slice_size: INITIAL_SLICE_SIZE.into(),
+            admission: Default::default(),
             proof_permits: Semaphore::new(CONCURRENT_PROOF_LIMIT),
             partial_response_permits: Semaphore::new(PARTIAL_RESPONSE_LIMIT),
             message_bytes: 0.into(),

@@ -60,6 +60,9 @@ pub struct RpcConfig {
     /// The threads that call [`Node::submit`](crate::Node::submit). As many run TLS handshakes.
     #[serde(skip)]
     pub submission_threads: usize,
+    /// A connection is refused once its submissions have waited over 100 ms for this long. It is a window timeout.
+    #[serde(skip)]
+    pub overload_grace_period: Duration,
     /// The longest wait of a read for a quorum, for `minContextSlot`, for a thread or for a proof's block.
     #[serde(skip)]
     pub read_timeout: Duration,
@@ -93,6 +96,7 @@ impl Default for RpcConfig {
             participant_keys: Vec::new(),
             token_lifetime_seconds: 3600,
             submission_threads: 2,
+            overload_grace_period: Duration::from_millis(200),
             read_timeout: mesa_api::limits::MIN_READ_TIMEOUT,
             stall_timeout: Duration::from_secs(2),
             write_timeout: Duration::from_secs(10),

@@ -227,6 +227,20 @@ impl<T> FairQueue<T> {
         self.change_flow(&mut self.state.lock(), get_identity(client), |flow| flow.jobs.pop_front())?
     }
 
+    /// Makes `job` the next one of `client`, which has its turn.
+    pub fn return_job(&self, client: &Arc<ClientConnection>, job: T) {
+        self.change_flow(&mut self.state.lock(), get_identity(client), |flow| flow.jobs.push_front(job));
+    }
+
+    /// Wakes a waiting thread if a turn is or will be due. Call it after [`Self::end_turn`] unless the caller is certain
+    /// to look for the next turn itself.
+    pub fn wake_worker(&self) {
+        let state = self.state.lock();
+        if !state.ready_sources.is_empty() || !state.resume_times.is_empty() {
+            self.has_jobs.notify_one();
+        }
+    }
+
     /// Returns the number of clients that have queued or running jobs, or have just had some.
     pub fn count_flows(&self) -> usize {
         self.state.lock().flows.len()

@@ -11,7 +11,29 @@ use mesa_types::{AccountId, Envelope, PublicKey, SequenceId, Slot, TransactionId
 pub trait Node: Send + Sync + 'static {
     /// Decodes `transactions`, checks their signatures and admits them to the mempool. Returns one result for
     /// each, in order. Resubmitting a pending transaction is accepted. Runs on the server's submission threads.
-    fn submit(&self, transactions: &[Bytes]) -> Vec<Result<Admission, Refusal>>;
+    ///
+    /// It calls `wait_for_predecessors` between the checks and the first insertion, which keeps a connection's order.
+    fn submit(
+        &self,
+        transactions: &[Bytes],
+        wait_for_predecessors: &dyn Fn(),
+    ) -> Vec<Result<Admission, Refusal>>;
+
+    /// Whether the admitted transactions exceed what the chain will soon take. The heaviest connections then wait.
+    fn is_congested(&self) -> bool {
+        false
+    }
+
+    /// Returns for each of `transactions` whether its sequence has a standing backlog, so that it is refused at once.
+    /// Their signatures are not checked, so this changes no state.
+    fn find_backlogged(&self, transactions: &[Bytes]) -> Vec<bool> {
+        vec![false; transactions.len()]
+    }
+
+    /// The same for those that are refused last: they fill a nonce gap, cancel orders or revoke a key.
+    fn find_urgent(&self, transactions: &[Bytes]) -> Vec<bool> {
+        vec![false; transactions.len()]
+    }
 
     /// Looks up a transaction in the mempool.
     fn find_pending(&self, id: &TransactionId) -> Option<PendingStatus>;

@@ -65,7 +65,7 @@ impl RpcServer {
             state_mask: StateMask::new(rules_version),
             chain_id: genesis.compute_chain_id(),
             tracker: Tracker::new(),
-            admission_queue: AdmissionQueue::start(&node, config.submission_threads),
+            admission_queue: AdmissionQueue::start(&node, &store, &config),
             read_pool: ReadPool::start(QueueId::Reads, "rpc-read", config.read_threads),
             message_pool: ReadPool::start(QueueId::LargeMessages, "rpc-message", config.read_threads),
             clients: ClientTable::new(&config),

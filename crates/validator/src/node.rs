@@ -13,7 +13,7 @@ use mesa_types::state::{AccountProof, ProofQuery};
 use mesa_types::{AccountId, ChainId, SequenceId, SetProof, Slot, TransactionId, ValidatorId};
 use tokio::sync::Semaphore;
 
-use crate::admission::admit_transactions;
+use crate::admission::{admit_transactions, find_backlogged, find_urgent};
 use crate::execution::Execution;
 use crate::health::Health;
 use crate::mempool_service::MempoolHandle;
@@ -60,18 +60,41 @@ impl ValidatorNode {
 }
 
 impl Node for ValidatorNode {
-    fn submit(&self, transactions: &[Bytes]) -> Vec<Result<Admission, Refusal>> {
+    fn submit(
+        &self,
+        transactions: &[Bytes],
+        wait_for_predecessors: &dyn Fn(),
+    ) -> Vec<Result<Admission, Refusal>> {
         let (start, slot) = (std::time::Instant::now(), self.get_confirmed_slot());
         let leaving = self.membership.is_leaving(slot).then_some(Unavailable::Leaving);
         let disk_full = self.is_below_disk_reserve().then_some(Unavailable::DiskFull);
         if let Some(cause) = leaving.or_else(|| self.health.check_writable(slot).err()).or(disk_full) {
             return vec![Err(Refusal::Unavailable(cause)); transactions.len()];
         }
-        let results =
-            admit_transactions(&self.get_committee(), &self.store, &self.mempool.outbox, transactions);
+        let results = admit_transactions(
+            &self.get_committee(),
+            &self.store,
+            &self.mempool.outbox,
+            transactions,
+            wait_for_predecessors,
+        );
         self.metrics.latency.sample_admissions(&results, start);
         self.mempool.notify_submitted();
         results
+    }
+
+    fn is_congested(&self) -> bool {
+        self.mempool.outbox.lock().is_congested()
+    }
+
+    fn find_backlogged(&self, transactions: &[Bytes]) -> Vec<bool> {
+        let outbox = self.mempool.outbox.lock();
+        find_backlogged(transactions, |envelope| outbox.find_position(envelope))
+    }
+
+    fn find_urgent(&self, transactions: &[Bytes]) -> Vec<bool> {
+        let outbox = self.mempool.outbox.lock();
+        find_urgent(transactions, |envelope| outbox.find_position(envelope))
     }
 
     fn find_pending(&self, id: &TransactionId) -> Option<PendingStatus> {

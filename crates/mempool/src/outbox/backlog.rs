@@ -6,6 +6,8 @@ const MAX_BACKLOG_WINDOWS: u64 = 2;
 const MIN_BACKLOG_LENGTH: u64 = 64;
 /// The limit applies once the backlog has been long for this many windows with progress, and ends as many after that.
 const GRACE_WINDOWS: u8 = 8;
+/// The first of those while the executors limit the blocks, because a backlog then drains slowly.
+const THROTTLED_GRACE_WINDOWS: u8 = 3;
 
 #[derive(Default)]
 pub(super) struct BacklogLimit {
@@ -27,7 +29,7 @@ impl BacklogLimit {
     }
 
     /// Ends a window, after which `length` runnable transactions are unsent. A stall is no overload, so it does not count.
-    pub fn end_window(&mut self, length: u64) {
+    pub fn end_window(&mut self, length: u64, is_throttled: bool) {
         let consumed_count = std::mem::take(&mut self.consumed_count);
         if consumed_count == 0 {
             return;
@@ -37,7 +39,8 @@ impl BacklogLimit {
         // The limit itself keeps a backlog from staying above it.
         let is_long = length >= self.get_max_length() / if is_limited { 2 } else { 1 };
         self.long_window_count = if is_long { self.long_window_count.saturating_add(1) } else { 0 };
-        self.limited_window_count = match is_long && (is_limited || self.long_window_count >= GRACE_WINDOWS) {
+        let grace_windows = if is_throttled { THROTTLED_GRACE_WINDOWS } else { GRACE_WINDOWS };
+        self.limited_window_count = match is_long && (is_limited || self.long_window_count >= grace_windows) {
             true => GRACE_WINDOWS,
             false => self.limited_window_count.saturating_sub(1),
         };

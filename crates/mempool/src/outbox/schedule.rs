@@ -60,7 +60,7 @@ pub(super) struct Schedule {
     next_slot: Slot,
     /// What sequences with an unpaid fee have added in this slot.
     unpaid_bytes: usize,
-    limits: LaneLimits,
+    pub limits: LaneLimits,
     /// The length of the lane's pending entries that have a leading nonce.
     leading_bytes: usize,
     /// Whether the last block left half of the bytes that congest the lane.

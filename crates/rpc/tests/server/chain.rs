@@ -35,6 +35,11 @@ pub type SubmitHook = Arc<dyn Fn(&TestChain, &[Bytes]) + Send + Sync>;
 #[derive(Default)]
 pub struct Controls {
     pub submit_hook: Option<SubmitHook>,
+    /// Runs where a real node checks the signatures.
+    pub check_hook: Option<SubmitHook>,
+    pub is_congested: bool,
+    pub backlogged_transactions: Vec<Bytes>,
+    pub urgent_transactions: Vec<Bytes>,
     /// Runs on the read thread that answers `getGenesisBalance`.
     pub read_hook: Option<Arc<dyn Fn() + Send + Sync>>,
     pub refusal: Option<Refusal>,
@@ -435,7 +440,28 @@ impl Node for TestChain {
         Some(derive_key(0).sign_digest(mesa_types::SigningDomain::Height, digest))
     }
 
-    fn submit(&self, transactions: &[Bytes]) -> Vec<Result<Admission, Refusal>> {
+    fn is_congested(&self) -> bool {
+        self.controls.lock().is_congested
+    }
+
+    fn find_backlogged(&self, transactions: &[Bytes]) -> Vec<bool> {
+        let controls = self.controls.lock();
+        transactions.iter().map(|bytes| controls.backlogged_transactions.contains(bytes)).collect()
+    }
+
+    fn find_urgent(&self, transactions: &[Bytes]) -> Vec<bool> {
+        let controls = self.controls.lock();
+        transactions.iter().map(|bytes| controls.urgent_transactions.contains(bytes)).collect()
+    }
+
+    fn submit(
+        &self,
+        transactions: &[Bytes],
+        wait_for_predecessors: &dyn Fn(),
+    ) -> Vec<Result<Admission, Refusal>> {
+        let check_hook = self.controls.lock().check_hook.clone();
+        check_hook.inspect(|hook| hook(self, transactions));
+        wait_for_predecessors();
         let (refusal, hook, checks_keys) = {
             let controls = self.controls.lock();
             (controls.refusal.clone(), controls.submit_hook.clone(), controls.checks_keys)

@@ -71,7 +71,8 @@ async fn light_submission_passes_a_backlog() {
     let batches = submit_behind_backlog(&fixture, &backlog).await;
     let preceding_count = batches.iter().flatten().position(|wallet| *wallet == 2).unwrap();
     assert!(preceding_count <= 7 * 32, "{preceding_count} of {} transactions came first", 8 * backlog.len());
-    assert!(batches.iter().all(|batch| batch.len() <= 256));
+    // Only a connection with a backlog gets a longer batch, which it has alone.
+    assert!(batches.iter().all(|batch| batch.len() <= if batch.contains(&2) { 256 } else { 1024 }));
 }
 
 #[tokio::test]

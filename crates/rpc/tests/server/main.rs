@@ -11,6 +11,7 @@ mod drain;
 mod fairness;
 mod feeds;
 mod isolation;
+mod overload;
 mod private_nonces;
 mod protocol;
 mod read_budgets;

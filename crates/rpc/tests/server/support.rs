@@ -32,6 +32,7 @@ pub fn build_config() -> RpcConfig {
         read_timeout: TEST_TIMEOUT,
         write_timeout: TEST_TIMEOUT,
         stall_timeout: 10 * TEST_TIMEOUT,
+        overload_grace_period: TEST_TIMEOUT,
         access: Some(mesa_rpc::Access::Public),
         ..RpcConfig::default()
     }

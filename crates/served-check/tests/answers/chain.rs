@@ -252,7 +252,7 @@ impl Producer {
 }
 
 impl Node for TestNode {
-    fn submit(&self, transactions: &[Bytes]) -> Vec<Result<Admission, Refusal>> {
+    fn submit(&self, transactions: &[Bytes], _: &dyn Fn()) -> Vec<Result<Admission, Refusal>> {
         vec![Err(Refusal::ReadOnly); transactions.len()]
     }
 
