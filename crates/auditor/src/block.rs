@@ -209,6 +209,14 @@ fn compute_discard_cost(transaction: &Transaction) -> u64 {
     }
 }
 
+/// An instruction that addresses a market, or the first such one of an `atomic_batch`.
+#[derive(Clone, Copy)]
+pub(crate) struct MarketUse {
+    pub entry_index: u32,
+    pub market: u32,
+    pub sender: u32,
+}
+
 /// A valid block, ready for [`Auditor::execute_block`](crate::Auditor::execute_block).
 #[derive(Clone)]
 pub struct CheckedBlock {
@@ -226,6 +234,8 @@ pub struct CheckedBlock {
     pub(crate) non_transfer_indexes: Arc<[usize]>,
     /// The indexes of the well-formed entries that have a payment id, or that resize a payment log.
     pub(crate) payment_log_indexes: Arc<[usize]>,
+    /// For prefetching. There is at most one per entry.
+    pub(crate) market_uses: Arc<[MarketUse]>,
     has_only_valid_signatures: bool,
 }
 
@@ -237,12 +247,18 @@ impl CheckedBlock {
 
     fn with_entries(self, entries: Vec<Entry>) -> Self {
         let (mut non_transfer_indexes, mut has_only_valid_signatures) = (Vec::new(), true);
-        let mut payment_log_indexes = Vec::new();
+        let (mut payment_log_indexes, mut market_uses) = (Vec::new(), Vec::new());
         let likely_records = Arc::from_iter(entries.iter().enumerate().map(|(index, entry)| {
             if let Some(transaction) = &entry.transaction {
                 has_only_valid_signatures &= entry.has_valid_signatures;
                 if !matches!(transaction.instruction, Instruction::Transfer(_)) {
                     non_transfer_indexes.push(index);
+                    let market = match &transaction.instruction {
+                        Instruction::AtomicBatch(parts) => parts.iter().find_map(Instruction::find_market),
+                        instruction => instruction.find_market(),
+                    };
+                    let (entry_index, sender) = (index as u32, transaction.sender.wallet);
+                    market_uses.extend(market.map(|market| MarketUse { entry_index, market, sender }));
                 }
                 if transaction.uses_payment_log() {
                     payment_log_indexes.push(index);
@@ -251,12 +267,13 @@ impl CheckedBlock {
             entry.list_likely_records()
         }));
         let (entries, non_transfer_indexes) = (entries.into(), non_transfer_indexes.into());
-        let payment_log_indexes = payment_log_indexes.into();
+        let (payment_log_indexes, market_uses) = (payment_log_indexes.into(), market_uses.into());
         Self {
             entries,
             likely_records,
             non_transfer_indexes,
             payment_log_indexes,
+            market_uses,
             has_only_valid_signatures,
             ..self
         }
@@ -405,6 +422,7 @@ impl BlockChecker {
                 likely_records: Arc::default(),
                 non_transfer_indexes: Arc::default(),
                 payment_log_indexes: Arc::default(),
+                market_uses: Arc::default(),
                 has_only_valid_signatures: true,
             },
             entry_bytes,

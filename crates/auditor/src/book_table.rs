@@ -24,6 +24,11 @@ impl Book {
     pub fn new(seats: Column<Seat>, orders: Column<Order>) -> Self {
         Self { seats: IndexedTable::new(seats), orders: IndexedTable::new(orders) }
     }
+
+    /// Whether a seat has scheduled a cancellation, or an order expires.
+    pub fn has_deadline(&self) -> bool {
+        !self.seats.get_lookup().by_cancel_slot.is_empty() || !self.orders.get_lookup().by_expiry.is_empty()
+    }
 }
 
 #[derive(Clone, Copy)]

@@ -50,25 +50,33 @@ impl Clock {
     }
 }
 
-/// Table indexes by ascending (`is_timed`, deadline, index).
+/// Table indexes by ascending (`is_timed`, deadline, index). It is boxed, because most markets have no deadline.
 #[derive(Default)]
-pub struct DeadlineQueue([BTreeSet<(u64, u32)>; 2]);
+pub struct DeadlineQueue(Option<Box<[DeadlineSet; 2]>>);
+
+type DeadlineSet = BTreeSet<(u64, u32)>;
 
 impl DeadlineQueue {
     pub fn insert(&mut self, deadline: Deadline, index: u32) {
-        self.0[usize::from(deadline.is_timed)].insert((deadline.value, index));
+        self.0.get_or_insert_default()[usize::from(deadline.is_timed)].insert((deadline.value, index));
     }
 
     pub fn remove(&mut self, deadline: Deadline, index: u32) {
-        self.0[usize::from(deadline.is_timed)].remove(&(deadline.value, index));
+        if let Some(sets) = &mut self.0 {
+            sets[usize::from(deadline.is_timed)].remove(&(deadline.value, index));
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.as_ref().is_none_or(|sets| sets.iter().all(BTreeSet::is_empty))
     }
 
     /// Returns the first index whose deadline is at most the block's slot or time.
     #[inline]
     pub fn find_due(&self, clock: Clock) -> Option<u32> {
-        let find_first = |(entries, now): (&BTreeSet<(u64, u32)>, u64)| {
+        let find_first = |(entries, now): (&DeadlineSet, u64)| {
             entries.first().filter(|(value, _)| *value <= now).map(|(_, index)| *index)
         };
-        self.0.iter().zip([clock.slot, clock.time_ms]).find_map(find_first)
+        self.0.as_ref()?.iter().zip([clock.slot, clock.time_ms]).find_map(find_first)
     }
 }

@@ -1,14 +1,21 @@
-//! Lookup structures over the tables. The maps are B-trees, which no input can degrade with hash
+//! Lookup structures over the tables. Most maps are B-trees, which no input can degrade with hash
 //! collisions and which never rehash to grow.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
+use std::sync::LazyLock;
+
+use bytemuck::{Pod, Zeroable};
 
 use crate::deadline::{Deadline, DeadlineQueue};
 use crate::order_heap::OrderHeap;
+use crate::prefetch::prefetch_value;
+use crate::probe_table::{ProbeTable, TableEntry};
 use crate::records::{
     Account, BUY, Hold, HoldTerms, Order, PaymentLog, PaymentPage, Seat, TemporarySequence, TradeSequence,
     is_vacant,
 };
+use crate::seat_orders::SeatOrders;
 use crate::table::{CompactTable, Index};
 use crate::vacancy_set::VacancySet;
 
@@ -208,18 +215,58 @@ impl Index<PaymentPage> for PaymentPageIndex {
     }
 }
 
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct SeatEntry {
+    wallet: u32,
+    /// The seat's index plus 1.
+    seat_number: u32,
+}
+
+/// Random, because clients choose which wallets have a seat.
+static WALLET_HASHER: LazyLock<foldhash::quality::RandomState> = LazyLock::new(Default::default);
+
+#[inline]
+fn hash_wallet(wallet: u32) -> u32 {
+    WALLET_HASHER.hash_one(wallet) as u32
+}
+
+impl TableEntry for SeatEntry {
+    fn get_hash(&self) -> u32 {
+        hash_wallet(self.wallet)
+    }
+
+    fn is_free(&self) -> bool {
+        self.seat_number == 0
+    }
+}
+
 #[derive(Default)]
 pub struct SeatIndex {
-    pub by_wallet: BTreeMap<u32, u32>,
+    by_wallet: ProbeTable<SeatEntry>,
     /// The seats that have scheduled a cancellation.
     pub by_cancel_slot: DeadlineQueue,
     /// The part of `by_cancel_slot` that has resting orders.
     pub with_orders_by_cancel_slot: DeadlineQueue,
 }
 
+impl SeatIndex {
+    #[inline]
+    pub fn find_seat(&self, wallet: u32) -> Option<u32> {
+        self.by_wallet
+            .find_entry(hash_wallet(wallet), |entry| entry.wallet == wallet)
+            .map(|entry| entry.seat_number - 1)
+    }
+
+    #[inline]
+    pub fn prefetch_seat(&self, wallet: u32) {
+        self.by_wallet.prefetch_slot(hash_wallet(wallet));
+    }
+}
+
 impl Index<Seat> for SeatIndex {
     fn insert(&mut self, index: u32, seat: &Seat) {
-        self.by_wallet.insert(seat.wallet, index);
+        self.by_wallet.insert(SeatEntry { wallet: seat.wallet, seat_number: index + 1 });
         if seat.get_cancel_deadline().value != 0 {
             self.by_cancel_slot.insert(seat.get_cancel_deadline(), index);
             if seat.get_order_count() > 0 {
@@ -229,7 +276,7 @@ impl Index<Seat> for SeatIndex {
     }
 
     fn remove(&mut self, index: u32, seat: &Seat) {
-        self.by_wallet.remove(&seat.wallet);
+        self.by_wallet.remove(hash_wallet(seat.wallet), |entry| entry.seat_number == index + 1);
         self.by_cancel_slot.remove(seat.get_cancel_deadline(), index);
         self.with_orders_by_cancel_slot.remove(seat.get_cancel_deadline(), index);
     }
@@ -243,15 +290,17 @@ impl Index<Seat> for SeatIndex {
 
 /// Only the longer side of a full market needs its worst order, so a side shorter than this does not track it.
 const MIN_LONG_SIDE_ORDERS: usize = 2048;
-const PAGE_SEAT_COUNT: usize = 256;
-type SeatPage = [BTreeMap<u64, u32>; PAGE_SEAT_COUNT];
+const PAGE_SEAT_COUNT: usize = 16;
+
+#[repr(align(64))]
+struct SeatPage([SeatOrders; PAGE_SEAT_COUNT]);
 
 #[derive(Default)]
 pub struct OrderIndex {
     by_priority: [OrderHeap; 2],
     /// The worst order first, for each side that has been long since it was last empty.
-    by_reverse_priority: [OrderHeap; 2],
-    /// For each seat, its orders keyed by `client_order_id`. A page is allocated when a seat in it has an order.
+    by_reverse_priority: [Option<Box<OrderHeap>>; 2],
+    /// For each seat, its orders. A page is allocated when a seat in it has an order.
     by_seat: Vec<Option<Box<SeatPage>>>,
     /// The orders that expire.
     pub by_expiry: DeadlineQueue,
@@ -275,30 +324,33 @@ impl OrderIndex {
 
     /// Returns the worst order of a side that has at least `MIN_LONG_SIDE_ORDERS`.
     pub fn find_worst_order(&self, side: u8) -> Option<u32> {
-        self.by_reverse_priority[usize::from(side)].find_best()
-    }
-
-    fn find_seat_orders(&self, seat: u32) -> Option<&BTreeMap<u64, u32>> {
-        let page = self.by_seat.get(seat as usize / PAGE_SEAT_COUNT)?.as_ref()?;
-        Some(&page[seat as usize % PAGE_SEAT_COUNT])
+        self.by_reverse_priority[usize::from(side)].as_ref()?.find_best()
     }
 
     #[inline]
-    fn get_seat_orders(&mut self, seat: u32) -> &mut BTreeMap<u64, u32> {
+    pub fn prefetch_roots(&self) {
+        self.by_priority.iter().for_each(OrderHeap::prefetch_ends);
+        self.by_seat.first().into_iter().for_each(prefetch_value);
+    }
+
+    #[inline]
+    pub fn find_seat_orders(&self, seat: u32) -> Option<&SeatOrders> {
+        let page = self.by_seat.get(seat as usize / PAGE_SEAT_COUNT)?.as_ref()?;
+        Some(&page.0[seat as usize % PAGE_SEAT_COUNT])
+    }
+
+    #[inline]
+    fn get_seat_orders(&mut self, seat: u32) -> &mut SeatOrders {
         let page_index = seat as usize / PAGE_SEAT_COUNT;
         if self.by_seat.len() <= page_index {
             self.by_seat.resize_with(page_index + 1, || None);
         }
-        let create_page = || Box::new([const { BTreeMap::new() }; PAGE_SEAT_COUNT]);
-        &mut self.by_seat[page_index].get_or_insert_with(create_page)[seat as usize % PAGE_SEAT_COUNT]
+        let create_page = || Box::new(SeatPage([SeatOrders::EMPTY; PAGE_SEAT_COUNT]));
+        &mut self.by_seat[page_index].get_or_insert_with(create_page).0[seat as usize % PAGE_SEAT_COUNT]
     }
 
     pub fn find_order(&self, seat: u32, client_order_id: u64) -> Option<u32> {
-        self.find_seat_orders(seat)?.get(&client_order_id).copied()
-    }
-
-    pub fn iter_seat(&self, seat: u32) -> impl Iterator<Item = u32> {
-        self.find_seat_orders(seat).into_iter().flat_map(|orders| orders.values().copied())
+        self.find_seat_orders(seat)?.find_order(client_order_id)
     }
 }
 
@@ -311,9 +363,10 @@ impl Index<Order> for OrderIndex {
         let (side, priority) = (usize::from(order.get_side()), compute_priority(order));
         let (heap, reverse_heap) = (&mut self.by_priority[side], &mut self.by_reverse_priority[side]);
         heap.insert(index, priority);
-        if reverse_heap.count_orders() > 0 {
+        if let Some(reverse_heap) = reverse_heap {
             reverse_heap.insert(index, !priority);
         } else if heap.count_orders() >= MIN_LONG_SIDE_ORDERS {
+            let reverse_heap = reverse_heap.insert(Box::default());
             heap.iter_nodes().for_each(|(index, priority)| reverse_heap.insert(index, !priority));
         }
         self.get_seat_orders(order.seat).insert(order.client_order_id, index);
@@ -329,10 +382,11 @@ impl Index<Order> for OrderIndex {
         }
         self.by_priority[usize::from(order.get_side())].remove(index);
         let reverse_heap = &mut self.by_reverse_priority[usize::from(order.get_side())];
-        if reverse_heap.count_orders() > 0 {
-            reverse_heap.remove(index);
+        if let Some(heap) = reverse_heap {
+            heap.remove(index);
+            reverse_heap.take_if(|heap| heap.count_orders() == 0);
         }
-        self.get_seat_orders(order.seat).remove(&order.client_order_id);
+        self.get_seat_orders(order.seat).remove(order.client_order_id);
         if order.get_expiry().value != 0 {
             self.by_expiry.remove(order.get_expiry(), index);
         }

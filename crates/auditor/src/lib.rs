@@ -46,6 +46,7 @@ mod radix_sort;
 mod receipts;
 pub mod records;
 mod rules;
+mod seat_orders;
 pub mod segments;
 mod signatures;
 mod snapshot;

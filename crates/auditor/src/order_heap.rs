@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 
-use crate::prefetch::{prefetch_item, prefetch_value};
+use crate::prefetch::{prefetch_item, prefetch_struct};
 use crate::records::MAX_MARKET_ORDERS;
 
 /// Children per node. With more children, more nodes are leaves, whose removal moves the fewest others.
@@ -88,13 +88,35 @@ impl OrderHeap {
         self.sift_up(self.nodes.len() - 1, node);
     }
 
+    /// Prefetches the nodes that every insertion and removal reads: the best one, the last one and its parent.
+    #[inline]
+    pub fn prefetch_ends(&self) {
+        let last = self.nodes.len().saturating_sub(1);
+        [0, last / ARITY, last]
+            .into_iter()
+            .filter_map(|position| self.nodes.get(position))
+            .for_each(prefetch_struct);
+    }
+
+    #[inline]
     pub fn prefetch_position(&self, index: u32) {
         prefetch_item(&self.positions, index as usize);
     }
 
-    /// The heap must hold `index`.
+    /// Prefetches the node of `index`, its parent and its children.
+    #[inline]
     pub fn prefetch_node(&self, index: u32) {
-        prefetch_value(&self.nodes[self.positions[index as usize] as usize]);
+        let Some(&position) = self.positions.get(index as usize) else { return };
+        let (position, first_child) = (position as usize, ARITY * position as usize + 1);
+        [position, position.saturating_sub(1) / ARITY]
+            .into_iter()
+            .filter_map(|position| self.nodes.get(position))
+            .for_each(prefetch_struct);
+        self.nodes
+            .get(first_child..)
+            .and_then(<[Node]>::first_chunk::<ARITY>)
+            .into_iter()
+            .for_each(prefetch_struct);
     }
 
     /// Removes `index`, which the heap must hold.

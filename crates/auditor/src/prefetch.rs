@@ -24,6 +24,19 @@ pub fn prefetch_slice<T>(items: &[T]) {
     items.iter().step_by((64 / size_of::<T>()).max(1)).take(16).for_each(prefetch_value);
 }
 
+/// Starts to load every cache line of the value.
+#[inline]
+pub fn prefetch_struct<T>(_value: &T) {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(sse) = pulp::core_arch::x86::Sse::try_new() {
+        for offset in (0..size_of::<T>()).step_by(64).chain([size_of::<T>() - 1]) {
+            sse._mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(
+                std::ptr::from_ref(_value).cast::<i8>().wrapping_add(offset),
+            );
+        }
+    }
+}
+
 /// Starts to load the cache line in which the value begins.
 #[inline]
 pub fn prefetch_value<T>(_value: &T) {

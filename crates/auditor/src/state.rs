@@ -1,6 +1,7 @@
 //! The ledger's tables, and the set of changes that one block makes to them.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -146,6 +147,8 @@ pub struct State {
     /// One per market.
     pub books: Vec<Book>,
     pub book_journal: BookJournal,
+    /// Includes each market that has a deadline, so that the end of a block need not visit the others.
+    pub deadline_markets: BTreeSet<u32>,
     pub extensions: Extensions,
     pub payment_index: PaymentIndex,
     pub acceptance_filter: AcceptanceFilter,
@@ -258,6 +261,7 @@ impl State {
             let book = &mut self.books[book_changes.market as usize];
             book.seats.revert_changes(&book_changes.seats);
             book.orders.revert_changes(&book_changes.orders);
+            self.deadline_markets.insert(book_changes.market);
         }
         self.books.truncate(self.markets.len());
     }

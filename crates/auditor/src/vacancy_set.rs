@@ -6,12 +6,45 @@ const LEVEL_COUNT: usize = 6;
 /// A set of table indexes with a constant-time minimum.
 #[derive(Default)]
 pub struct VacancySet {
+    /// The indexes below 256, which are all that a typical book has.
+    low_words: [u64; 4],
+    others: Option<Box<MaskTree>>,
+}
+
+impl VacancySet {
+    #[inline]
+    pub fn insert(&mut self, index: u32) {
+        match self.low_words.get_mut(index as usize / 64) {
+            Some(word) => *word |= 1 << (index % 64),
+            None => self.others.get_or_insert_default().insert(index),
+        }
+    }
+
+    #[inline]
+    pub fn remove(&mut self, index: u32) {
+        match self.low_words.get_mut(index as usize / 64) {
+            Some(word) => *word &= !(1 << (index % 64)),
+            None => self.others.iter_mut().for_each(|others| others.remove(index)),
+        }
+    }
+
+    #[inline]
+    pub fn find_lowest(&self) -> Option<u32> {
+        match self.low_words.iter().position(|word| *word != 0) {
+            Some(position) => Some(64 * position as u32 + self.low_words[position].trailing_zeros()),
+            None => self.others.as_ref()?.find_lowest(),
+        }
+    }
+}
+
+#[derive(Default)]
+struct MaskTree {
     /// Bit `i` of level 0 is set if `i` is in the set, and bit `i` of another level if word `i` below is not 0.
     levels: [Vec<u64>; LEVEL_COUNT],
 }
 
-impl VacancySet {
-    pub fn insert(&mut self, index: u32) {
+impl MaskTree {
+    fn insert(&mut self, index: u32) {
         let mut position = index as usize;
         for level in &mut self.levels {
             if level.len() <= position / 64 {
@@ -25,7 +58,7 @@ impl VacancySet {
         }
     }
 
-    pub fn remove(&mut self, index: u32) {
+    fn remove(&mut self, index: u32) {
         let mut position = index as usize;
         for level in &mut self.levels {
             let Some(word) = level.get_mut(position / 64) else { return };
@@ -37,7 +70,7 @@ impl VacancySet {
         }
     }
 
-    pub fn find_lowest(&self) -> Option<u32> {
+    fn find_lowest(&self) -> Option<u32> {
         let mut position = 0;
         for level in self.levels.iter().rev() {
             let word = level.get(position).filter(|word| **word != 0)?;

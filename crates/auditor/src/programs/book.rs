@@ -53,7 +53,7 @@ impl MarketContext<'_> {
     }
 
     pub fn find_seat(&self, wallet: u32) -> Outcome<(u32, Seat)> {
-        let index = *self.book.seats.get_lookup().by_wallet.get(&wallet).ok_or(Code::NoSeat)?;
+        let index = self.book.seats.get_lookup().find_seat(wallet).ok_or(Code::NoSeat)?;
         Ok((index, self.book.seats[index as usize]))
     }
 
@@ -202,16 +202,23 @@ impl MarketContext<'_> {
     pub fn cancel_seat_orders(&mut self, seat: u32, mut is_selected: impl FnMut(&Order) -> bool) {
         let orders = &self.book.orders;
         let mut queue = Vec::with_capacity(self.book.seats[seat as usize].get_order_count() as usize);
-        for index in orders.get_lookup().iter_seat(seat) {
-            prefetch_item(orders, index as usize);
-            [BUY, SELL]
-                .into_iter()
-                .for_each(|side| orders.get_lookup().get_side(side).prefetch_position(index));
+        let Some(seat_orders) = orders.get_lookup().find_seat_orders(seat) else { return };
+        // `prefetch_books` covers only a seat with few orders.
+        let is_prefetched = !seat_orders.get_inline_indexes().is_empty();
+        seat_orders.visit_indexes(|index| {
+            if !is_prefetched {
+                prefetch_item(orders, index as usize);
+                [BUY, SELL]
+                    .into_iter()
+                    .for_each(|side| orders.get_lookup().get_side(side).prefetch_position(index));
+            }
             queue.push((0, index));
-        }
+        });
         for (sequence, index) in &mut queue {
             let order = &orders[*index as usize];
-            orders.get_lookup().get_side(order.get_side()).prefetch_node(*index);
+            if !is_prefetched {
+                orders.get_lookup().get_side(order.get_side()).prefetch_node(*index);
+            }
             *sequence = order.sequence;
         }
         queue.sort_unstable();

@@ -87,6 +87,7 @@ impl Interpreter<'_> {
             } else if !context.is_suspended(&seat) {
                 let deadline = Deadline::from_slot(context.clock.slot);
                 context.book.seats.update_record(seat_index, |seat| seat.set_cancel_deadline(deadline));
+                self.state.deadline_markets.insert(market - 1);
             }
         }
         Ok(())

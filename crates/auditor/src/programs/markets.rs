@@ -4,7 +4,7 @@ use bytemuck::Zeroable;
 
 use super::book::{MarketContext, get_opposite};
 use super::{Interpreter, Outcome, require_condition};
-use crate::book_table::BookWriter;
+use crate::book_table::{Book, BookWriter};
 use crate::receipts::{Code, EventTag};
 use crate::records::{Account, BUY, Deadline, SELL, Seat};
 use crate::transaction::{NewOrder, Quote, TimeInForce, Transaction};
@@ -65,7 +65,7 @@ impl Interpreter<'_> {
         )?;
         let (is_base, seats) =
             (account.asset == market.base_asset, &self.state.books[market_id as usize].seats);
-        let seat = seats.get_lookup().by_wallet.get(&sender).map(|index| &seats[*index as usize]);
+        let seat = seats.get_lookup().find_seat(sender).map(|index| &seats[index as usize]);
         let seat_flag =
             seat.map_or(0, |seat| if is_base { seat.is_base_frozen } else { seat.is_quote_frozen });
         require_condition(!account.is_frozen() && seat_flag == 0, Code::Frozen)?;
@@ -83,7 +83,7 @@ impl Interpreter<'_> {
         require_condition(account.get_available() >= amount, Code::InsufficientFunds)?;
         let (seats, market_count) =
             (&self.state.books[market_id as usize].seats, self.state.markets.len() as u32);
-        if !seats.get_lookup().by_wallet.contains_key(&sender) {
+        if seats.get_lookup().find_seat(sender).is_none() {
             self.check_capacity(seats.len(), |capacity| capacity.max_seats / market_count)?;
         }
         let mut context = self.get_market_context(market_id)?;
@@ -124,6 +124,7 @@ impl Interpreter<'_> {
             Code::InvalidParameter,
         )?;
         require_condition(!self.clock.has_expired(expiry), Code::OrderExpired)?;
+        self.state.deadline_markets.insert(order.market);
         self.place_order(sender, order, expiry)
     }
 
@@ -222,18 +223,6 @@ impl Interpreter<'_> {
         Ok(())
     }
 
-    pub(super) fn expire_orders(&mut self) {
-        let mut market_id = 0;
-        while let Ok(mut context) = self.get_market_context(market_id) {
-            while context.receipts.event_count < MAX_BLOCK_EVENTS
-                && let Some(index) = context.book.orders.get_lookup().by_expiry.find_due(context.clock)
-            {
-                context.expire_order(index);
-            }
-            market_id += 1;
-        }
-    }
-
     pub(super) fn schedule_cancel(&mut self, sender: u32, market_id: u32, deadline: Deadline) -> Outcome {
         let mut context = self.get_market_context(market_id)?;
         let (seat_index, seat) = context.find_seat(sender)?;
@@ -242,25 +231,37 @@ impl Interpreter<'_> {
             && seat.get_order_count() > 0;
         require_condition(!has_stale_orders, Code::SeatSuspended)?;
         context.book.seats.update_record(seat_index, |seat| seat.set_cancel_deadline(deadline));
+        self.state.deadline_markets.insert(market_id);
         Ok(())
     }
 
-    pub(super) fn run_scheduled_cancels(&mut self) {
-        let mut market_id = 0;
-        while let Ok(mut context) = self.get_market_context(market_id) {
-            while context.receipts.event_count < MAX_BLOCK_EVENTS
-                && let Some(seat_index) = find_due_seat(&context)
-            {
-                if !context.rules.has_suspension {
-                    context
-                        .book
-                        .seats
-                        .update_record(seat_index, |seat| seat.set_cancel_deadline(Deadline::NONE));
-                }
-                context.cancel_seat_orders(seat_index, |_| true);
-            }
-            market_id += 1;
+    /// Runs steps 3 and 4 of the end of a block.
+    pub(super) fn run_market_deadlines(&mut self) {
+        let mut market_ids = std::mem::take(&mut self.state.deadline_markets);
+        market_ids.retain(|id| self.state.books.get(*id as usize).is_some_and(Book::has_deadline));
+        for run_step in [run_scheduled_cancels, expire_orders] {
+            market_ids.iter().for_each(|id| self.get_market_context(*id).into_iter().for_each(run_step));
         }
+        self.state.deadline_markets = market_ids;
+    }
+}
+
+fn run_scheduled_cancels(mut context: MarketContext) {
+    while context.receipts.event_count < MAX_BLOCK_EVENTS
+        && let Some(seat_index) = find_due_seat(&context)
+    {
+        if !context.rules.has_suspension {
+            context.book.seats.update_record(seat_index, |seat| seat.set_cancel_deadline(Deadline::NONE));
+        }
+        context.cancel_seat_orders(seat_index, |_| true);
+    }
+}
+
+fn expire_orders(mut context: MarketContext) {
+    while context.receipts.event_count < MAX_BLOCK_EVENTS
+        && let Some(index) = context.book.orders.get_lookup().by_expiry.find_due(context.clock)
+    {
+        context.expire_order(index);
     }
 }
 

@@ -16,6 +16,7 @@ mod markets;
 mod payment_ids;
 mod payment_logs;
 mod payments;
+mod prefetching;
 mod quotes;
 mod registry;
 mod sequences;
@@ -28,17 +29,16 @@ use crate::ZERO;
 use crate::block::{CheckedBlock, Entry};
 use crate::deadline::{Clock, Deadline};
 use crate::fault::Fault;
-use crate::prefetch::prefetch_slice;
+
 use crate::receipts::{Code, EventTag, Receipts};
 use crate::records::{Account, ShortHash, Wallet};
 use crate::rules::Rules;
 use crate::state::State;
-use crate::table::Storage;
+
 use crate::transaction::{Instruction, Transaction};
+use prefetching::{PREFETCH_ENTRY_COUNT, prefetch_books, prefetch_records};
 
 const EVENT_COST: u64 = 25;
-/// The records of this many entries are prefetched together, so that their page table walks overlap.
-const PREFETCH_ENTRY_COUNT: usize = 32;
 
 type Outcome<T = ()> = Result<T, Code>;
 
@@ -91,17 +91,15 @@ pub fn run_block(state: &mut State, block: &CheckedBlock, fault: Option<Fault>) 
         record_index: 0,
         chain_values: HashMap::default(),
     };
-    let mut non_transfer_indexes = block.non_transfer_indexes.iter().peekable();
+    let mut market_uses = &block.market_uses[..];
     for (index, entry) in block.entries.iter().enumerate() {
         if index.is_multiple_of(PREFETCH_ENTRY_COUNT) {
             let end = block.entries.len().min(index + PREFETCH_ENTRY_COUNT);
-            interpreter.prefetch_records(&block.likely_records[index..end]);
-            while let Some(&index) = non_transfer_indexes.next_if(|index| **index < end) {
-                if let Some(Transaction { instruction: Instruction::ReplaceQuotes { quotes, .. }, .. }) =
-                    &block.entries[index].transaction
-                {
-                    prefetch_slice(quotes);
-                }
+            prefetch_records(interpreter.state, &block.likely_records[index..end]);
+            let count =
+                market_uses.iter().take_while(|market_use| (market_use.entry_index as usize) < end).count();
+            if let Some(uses) = market_uses.split_off(..count).filter(|_| count > 0) {
+                prefetch_books(interpreter.state, block, uses);
             }
         }
         interpreter.run_entry(entry);
@@ -114,8 +112,7 @@ pub fn run_block(state: &mut State, block: &CheckedBlock, fault: Option<Fault>) 
         interpreter.credit_account(interpreter.state.global.treasury, interpreter.collected_fees);
     }
     interpreter.close_expired_holds();
-    interpreter.run_scheduled_cancels();
-    interpreter.expire_orders();
+    interpreter.run_market_deadlines();
     interpreter.apply_min_fee();
     interpreter.remove_expired_sequences();
     interpreter.receipts.close_receipt(&block.block_id, Code::Applied, 0);
@@ -123,14 +120,6 @@ pub fn run_block(state: &mut State, block: &CheckedBlock, fault: Option<Fault>) 
 }
 
 impl Interpreter<'_> {
-    fn prefetch_records(&self, indexes: &[[u32; 4]]) {
-        let (wallets, accounts) = (self.state.wallets.get_storage(), self.state.accounts.get_storage());
-        for &[wallet, account_ids @ ..] in indexes {
-            wallets.prefetch_record(wallet as usize);
-            account_ids.into_iter().for_each(|id| accounts.prefetch_record(id as usize));
-        }
-    }
-
     fn reject_excess_entry(&mut self) {
         self.receipts.open_receipt();
         self.receipts.close_receipt(&ZERO, Code::BlockCostExceeded, 0);

@@ -370,6 +370,7 @@ pub(crate) fn load_state(
     source.check_end()?;
     let mut wallet_hold_counts = Counts::default();
     iter_payer_wallets(&holds, &accounts).for_each(|wallet| wallet_hold_counts.increment_count(wallet));
+    let deadline_markets = (0..books.len() as u32).collect();
     let mut state = State {
         chain_id: head.chain_id,
         genesis: None,
@@ -386,6 +387,7 @@ pub(crate) fn load_state(
         markets,
         books,
         book_journal: BookJournal::default(),
+        deadline_markets,
         extensions,
         payment_index: PaymentIndex::create_empty(),
         acceptance_filter: AcceptanceFilter::default(),

@@ -14,6 +14,7 @@ mod history;
 mod markets;
 mod payment_ids;
 mod payments;
+mod pipeline;
 mod queries;
 mod sequences;
 mod signatures;
