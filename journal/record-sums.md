@@ -23,3 +23,18 @@ tries again. So the result is the auditor's record whatever height the answer na
 - A wallet's accounts are checked by walking the verified list, not by their count.
 - One wrong record refuses the 16 of its group. A transaction whose nonce the store has lost is refused after its block leaves the
   retained ones, where the copy could still report it. The node is `inconsistent` in both cases, and a restart repairs it.
+
+## Cost
+
+3M wallets and 20M accounts, uniform ids, no unfinalized block, a development build at a load average of about 100, three runs:
+
+| | CPU time |
+| --- | --- |
+| Reading an account from the store | 0.40 to 0.44 µs |
+| The same, and one lookup in a dense table, which stands for the earlier check | 0.66 to 0.71 µs |
+| The same, and the verification of its group | 1.41 to 1.54 µs |
+| That, and the comparison of its JSON | 2.02 to 2.14 µs |
+| Checking a nonce | 1.25 to 1.30 µs |
+| Building the sums at a start | 93 ms of wall time |
+
+So a checked record costs about 0.8 µs more, mostly for 16 separate reads of the store. At this size the sums take 11.5 MB instead of 116 MB.

@@ -24,3 +24,11 @@ Each field got the structure that fits its lifetime:
 
 Losing a high allowance is harmless in kind: a restart does the same, and the sender regains it within three confirmations.
 Keys are now compared whole. Key changes are taken from the block's entries and recovery events, since no earlier key is kept.
+
+## Cost
+
+One validator, 3M wallets, uniform payers at 30,000 tx/s, a load average of about 100 on 32 cores, two alternating runs. The validator is
+the origin and the leader of every transaction, which is the worst case. The mempool's thread took 5.2 µs per transaction in the release
+build of 0.5.0, and 8.2 and 8.3 µs in a development build that also has the new packer. In a profile with four validators the table and
+its reads of the store were about half of that thread's 3.3 µs, and a third of that was the search of unfinalized deltas. Reading only
+the nonce from a base table that needs no such search is the next step.

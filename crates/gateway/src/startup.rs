@@ -13,6 +13,7 @@ use mesa_node::full_disk::{is_out_of_space, restart_if_out_of_space, wait_for_di
 use mesa_node::incident_log::run_pending_rebuild;
 use mesa_node::monitoring::run_monitoring;
 use mesa_node::served_check::ServedCheck;
+use mesa_node::store::download_missing_state;
 use mesa_node::store::{
     build_history_store_config, build_store_config, build_store_hooks, open_genesis_snapshot,
     subscribe_to_auditor,
@@ -41,7 +42,7 @@ use crate::publisher::{Publisher, ReceivedBlock};
 use crate::sealed::{Replay, Seal, prove_snapshot};
 use crate::sets::StoredSets;
 use crate::sources::Sources;
-use crate::state_sync::StateSync;
+use crate::state_sync::{StateSync, download_state};
 use crate::upstream::Upstream;
 use crate::{GatewayConfig, Role};
 
@@ -83,6 +84,12 @@ fn run_until_failure(config: &GatewayConfig) -> anyhow::Result<()> {
         check_validator_addresses(&config.validator_addresses, sets.history.get_latest().get_stakes())?;
     }
     run_pending_rebuild(&settings, &directory)?;
+    if seal.is_none() {
+        download_missing_state(&settings, &directory, config.monitoring_listen, || {
+            let runtime = build_runtime("upstream", core_count.div_ceil(4))?;
+            download_state(config, &genesis, &directory, &sets, runtime.handle())
+        })?;
+    }
     let (supervisor, fatal_errors) = Supervisor::new();
     let stall_timeout = build_rpc_config(&settings).stall_timeout;
     let freshness =

@@ -1,5 +1,6 @@
 //! Runs the sync engine over feed connections, so that a gateway installs snapshots and backfills like a validator.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::Arc;
@@ -9,10 +10,14 @@ use mesa_consensus::Protocol;
 use mesa_crypto::SetHistory;
 use mesa_node::RestartRequired;
 use mesa_node::feed::protocol::{FeedMessage, FeedRequest};
-use mesa_storage::{ChainStore, DataDirectory, ReadLevel};
+use mesa_storage::segments::StagedState;
+use mesa_storage::{ChainPosition, ChainStore, DataDirectory, ReadLevel};
 use mesa_sync::protocol::{Reply, Request};
-use mesa_sync::{HostStatus, Input, Output, ReplayFilter, StoreHost, SyncConfig, SyncEngine, SyncNode};
-use mesa_types::{Genesis, Slot, ValidatorId};
+use mesa_sync::{
+    ChainConflict, EmptyNode, EmptyNodeConfig, HostStatus, Input, Output, ReplayFilter, StoreHost,
+    SyncConfig, SyncEngine, SyncNode,
+};
+use mesa_types::{ChainId, Genesis, Slot, ValidatorId};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
@@ -68,44 +73,41 @@ impl SyncLink {
     }
 }
 
-pub(crate) struct StateSync {
-    pub config: GatewayConfig,
-    pub directory: DataDirectory,
-    pub store: Arc<ChainStore>,
-    pub sets: Arc<StoredSets>,
-    pub freshness: Arc<Freshness>,
-    pub dispute: Arc<Dispute>,
+fn list_peers(config: &GatewayConfig) -> Vec<ValidatorId> {
+    let sources = (1..).zip(config.iter_sources());
+    sources.map(|(number, (validator, _))| validator.unwrap_or(ValidatorId(OWN_ID.0 - number))).collect()
 }
 
-impl StateSync {
-    /// Fails with [`RestartRequired`] once a snapshot is installed.
-    pub fn run_engine(self: Arc<Self>, genesis: &Genesis, runtime: &Handle) -> anyhow::Result<()> {
-        let (peers, chain_id) = (self.list_peers(), genesis.compute_chain_id());
+/// Connects an engine to the sources of `config`.
+struct EngineDriver<'a> {
+    config: &'a GatewayConfig,
+    chain_id: ChainId,
+    runtime: &'a Handle,
+}
+
+impl EngineDriver<'_> {
+    /// Fails with [`RestartRequired`] once `engine` has ended, or with `fatal_error`.
+    fn run_engine(
+        &self,
+        mut engine: SyncEngine<'_>,
+        lag: &Notify,
+        fatal_error: impl Future<Output = anyhow::Error>,
+        handle_conflict: impl Fn(ChainConflict) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
         // The engine counts unsigned replies with the stake of their validators.
-        let targets = self.config.iter_sources().map(|(id, address)| (address, id.map(|id| (chain_id, id))));
-        let (links, mut events) = start_verified_links(targets, IDLE_TIMEOUT, runtime);
-        let (sets, lag) = (self.sets.history.copy_prefix(0), Arc::new(Notify::new()));
-        sets.replace_sets(&self.sets.history);
-        let mut lag_task = runtime.spawn(self.clone().report_lag(sets.clone(), lag.clone()));
-        let config = SyncConfig {
-            own_id: OWN_ID,
-            protocol: Protocol::new(genesis).with_proofs(sets.list_proofs(1)).into(),
-            replay_filter: ReplayFilter::new(&sets, None).into(),
-            sets,
-            trusted_set: self.config.trusted_set,
-            trusted_results: self.config.trusted_results.clone(),
-            seed: rand::random(),
-        };
-        let host = StoreHost::new(&self.store, &self.directory, &*self);
-        let (mut engine, start_time) = (SyncEngine::new(config, &host), Instant::now());
+        let targets =
+            self.config.iter_sources().map(|(id, address)| (address, id.map(|id| (self.chain_id, id))));
+        let (links, mut events) = start_verified_links(targets, IDLE_TIMEOUT, self.runtime);
         let build_link =
             |link| SyncLink { link, open_requests: VecDeque::new(), remaining_reconnect_count: 0 };
         let mut links = Vec::from_iter(links.into_iter().map(build_link));
+        let (peers, start_time, mut fatal_error) =
+            (list_peers(self.config), Instant::now(), std::pin::pin!(fatal_error));
         loop {
-            let input = runtime.block_on(async {
+            let input = self.runtime.block_on(async {
                 tokio::select! {
                     biased;
-                    result = &mut lag_task => Err(result?),
+                    error = &mut fatal_error => Err(error),
                     Some((index, message)) = events.recv() => {
                         Ok(links[index].handle_event(message).map_or(Input::Tick, |reply| Input::Reply(peers[index], reply)))
                     }
@@ -121,9 +123,7 @@ impl StateSync {
                             links[index].send_request(request);
                         }
                     }
-                    Output::Halt(conflict) => {
-                        record_conflict(self.directory.get_path(), &self.freshness, &conflict)?
-                    }
+                    Output::Halt(conflict) => handle_conflict(conflict)?,
                     Output::ReadClock => engine.handle_input(start_time.elapsed(), Input::Tick),
                     Output::Finished(height) => {
                         return Err(RestartRequired::Snapshot { height: height? }.into());
@@ -131,6 +131,87 @@ impl StateSync {
                 }
             }
         }
+    }
+}
+
+/// A gateway or an archive that has no store yet.
+struct EmptyGateway<'a> {
+    driver: EngineDriver<'a>,
+    tip_finder: RefCell<TipFinder>,
+    genesis_position: ChainPosition,
+}
+
+impl EmptyNode for EmptyGateway<'_> {
+    fn list_peers(&self) -> Vec<ValidatorId> {
+        list_peers(self.driver.config)
+    }
+
+    fn fetch_sets(&self) -> anyhow::Result<Option<SetHistory>> {
+        let mut tip_finder = self.tip_finder.borrow_mut();
+        let result = self.driver.runtime.block_on(tip_finder.fetch_committee(&self.genesis_position));
+        let result = result.inspect_err(|error| tracing::warn!(%error, "cannot install a snapshot yet"));
+        Ok(result.is_ok().then(|| tip_finder.get_sets().clone()))
+    }
+}
+
+/// Downloads a state before any is loaded. Fails with [`RestartRequired`] once the next start has one.
+pub(crate) fn download_state(
+    config: &GatewayConfig,
+    genesis: &Genesis,
+    directory: &DataDirectory,
+    sets: &Arc<StoredSets>,
+    runtime: &Handle,
+) -> anyhow::Result<()> {
+    let (slot, block_id) = (Slot::GENESIS, genesis.compute_result().block_id);
+    let node = EmptyGateway {
+        driver: EngineDriver { config, chain_id: genesis.compute_chain_id(), runtime },
+        tip_finder: TipFinder::new(config, sets.clone()).into(),
+        genesis_position: ChainPosition { slot, height: 0, block_id, timestamp_ms: 0 },
+    };
+    let config = EmptyNodeConfig {
+        own_id: OWN_ID,
+        genesis,
+        staged: StagedState::new(directory),
+        seed: rand::random(),
+    };
+    let engine = SyncEngine::for_empty_node(config, &node);
+    node.driver.run_engine(engine, &Notify::new(), std::future::pending(), |conflict| Err(conflict.into()))
+}
+
+pub(crate) struct StateSync {
+    pub config: GatewayConfig,
+    pub directory: DataDirectory,
+    pub store: Arc<ChainStore>,
+    pub sets: Arc<StoredSets>,
+    pub freshness: Arc<Freshness>,
+    pub dispute: Arc<Dispute>,
+}
+
+impl StateSync {
+    /// Fails with [`RestartRequired`] once a snapshot is installed.
+    pub fn run_engine(self: Arc<Self>, genesis: &Genesis, runtime: &Handle) -> anyhow::Result<()> {
+        let (sets, lag) = (self.sets.history.copy_prefix(0), Arc::new(Notify::new()));
+        sets.replace_sets(&self.sets.history);
+        let lag_task = runtime.spawn(self.clone().report_lag(sets.clone(), lag.clone()));
+        let config = SyncConfig {
+            own_id: OWN_ID,
+            protocol: Protocol::new(genesis).with_proofs(sets.list_proofs(1)).into(),
+            replay_filter: ReplayFilter::new(&sets, None).into(),
+            sets,
+            trusted_set: self.config.trusted_set,
+            trusted_results: self.config.trusted_results.clone(),
+            seed: rand::random(),
+        };
+        let host = StoreHost::new(&self.store, &self.directory, &*self);
+        let handle_conflict =
+            |conflict| record_conflict(self.directory.get_path(), &self.freshness, &conflict);
+        let driver = EngineDriver { config: &self.config, chain_id: genesis.compute_chain_id(), runtime };
+        driver.run_engine(
+            SyncEngine::new(config, &host),
+            &lag,
+            async { lag_task.await.unwrap_or_else(Into::into) },
+            handle_conflict,
+        )
     }
 
     /// Notifies `lag` while the gateway is behind, once `engine_sets` end with the validators' current set. The keys of
@@ -174,8 +255,7 @@ impl SyncNode for StateSync {
     }
 
     fn list_peers(&self) -> Vec<ValidatorId> {
-        let sources = (1..).zip(self.config.iter_sources());
-        sources.map(|(number, (validator, _))| validator.unwrap_or(ValidatorId(OWN_ID.0 - number))).collect()
+        list_peers(&self.config)
     }
 
     fn is_catching_up(&self) -> bool {

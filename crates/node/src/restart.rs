@@ -10,6 +10,8 @@ pub enum RestartRequired {
         /// The height of the snapshot that the next start loads.
         height: u64,
     },
+    /// No stored state is usable, so the next start downloads one.
+    MissingState,
     /// The proof of a set that the finalized chain has not scheduled is deleted.
     UnscheduledSet {
         /// The set's number.
@@ -30,6 +32,7 @@ impl std::fmt::Display for RestartRequired {
             Self::Snapshot { height } => {
                 write!(formatter, "a restart is required to load the snapshot at height {height}")
             }
+            Self::MissingState => write!(formatter, "a restart is required to download a state"),
             Self::DiskFull => write!(formatter, "a restart is required to free disk space"),
             Self::NewId { validator } => {
                 write!(formatter, "a restart is required to run as validator {validator}")

@@ -1,6 +1,7 @@
 //! Loads a node's snapshot, and configures its chain store.
 
 mod auditor;
+mod missing_state;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -9,16 +10,17 @@ use anyhow::{Context, anyhow, ensure};
 use mesa_auditor::SnapshotError;
 use mesa_guard::Guard;
 use mesa_served_check::Mismatch;
-use mesa_storage::segments::Manifest;
+use mesa_storage::segments::{Manifest, StagedState, is_manifest, resolve_genesis_path};
 use mesa_storage::{
     DataDirectory, GenesisSnapshot, HistoryStoreConfig, PackedSnapshot, SnapshotContent, SnapshotHeader,
     StateAuditor, StorageError, StorageEvent, StoreConfig, StoreHooks, StoredSnapshot,
 };
 use mesa_types::Slot;
 
-use crate::NodeSettings;
+pub use self::missing_state::download_missing_state;
 use crate::incident_log::IncidentLog;
 use crate::threads::Supervisor;
+use crate::{NodeSettings, RestartRequired};
 
 /// The leader schedule reads the current epoch and the two before it (rule S2).
 const SCHEDULE_EPOCH_COUNT: u64 = 3;
@@ -59,7 +61,12 @@ pub fn load_newest_snapshot<T>(
             result => return Ok((result??, None)),
         }
     }
-    let source_path = settings.genesis_snapshot_file;
+    if !settings.genesis_snapshot_file.try_exists()? && max_height == u64::MAX {
+        let staged = StagedState::new(directory);
+        staged.find_own_height()?.map_or(Ok(()), |_| staged.request_replacement())?;
+        return Err(RestartRequired::MissingState.into());
+    }
+    let source_path = &resolve_genesis_path(settings.genesis_snapshot_file);
     let header = SnapshotHeader::read(source_path).context("the data directory has no usable snapshot")?;
     ensure!(
         header == expected,
@@ -67,7 +74,10 @@ pub fn load_newest_snapshot<T>(
         source_path.display(),
         settings.genesis_file.display()
     );
-    directory.import_snapshot(source_path, None, Manifest::verify)?;
+    match is_manifest(source_path) {
+        true => directory.get_segments().link_snapshot(source_path, None)?,
+        false => directory.import_snapshot(source_path, None, Manifest::verify)?,
+    }
     Ok((load_manifest(&path)??, None))
 }
 

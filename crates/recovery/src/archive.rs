@@ -135,12 +135,11 @@ fn copy_snapshot(index: &Index, directory: &DataDirectory, base: &SnapshotFile) 
     ancestors.reverse();
     let finality =
         index.find_finality(base.header.block_id)?.context("no confirmation finalizes the snapshot")?;
-    let path = directory.get_path().join("copied.snapshot");
-    let mut content = mesa_storage::SnapshotContent::open(&base.path)?.into_reader();
-    std::fs::File::create(&path)
-        .and_then(|mut file| std::io::copy(&mut content, &mut file))
+    directory
+        .get_segments()
+        .link_snapshot(&base.path, Some(&SnapshotSidecar { finality, ancestors }))
         .with_context(|| format!("cannot copy {}", base.path.display()))?;
-    Ok(directory.publish_snapshot(&path, SnapshotSidecar { finality, ancestors })?)
+    Ok(directory.read_stored_snapshot(base.header.height)?)
 }
 
 /// Stores the blocks up to `snapshot`, and returns the heights of those that are missing.

@@ -311,8 +311,10 @@ impl<'a> Search<'a> {
     /// Lists the genesis snapshot, and those whose header describes the root of a confirmation, ascending.
     fn list_snapshots(&self) -> Result<Vec<SnapshotFile>> {
         let (index, header) = (self.replayer.index, SnapshotHeader::from_genesis(self.replayer.genesis));
-        let mut snapshots =
-            vec![SnapshotFile { path: self.request.genesis_snapshot_file.to_owned(), header }];
+        let mut snapshots = vec![SnapshotFile {
+            path: mesa_storage::segments::resolve_genesis_path(self.request.genesis_snapshot_file),
+            header,
+        }];
         for snapshot in self.sources.iter().flat_map(|source| &source.snapshots) {
             let (block_id, result) = (snapshot.header.block_id, snapshot.header.get_result());
             if let (Some(block), Some(finality)) =

@@ -13,6 +13,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use mesa_node::{NodeSettings, read_genesis};
+use mesa_storage::segments::{GenesisState, SegmentDirectory, resolve_genesis_path};
 use mesa_storage::{Checkpoints, DataDirectory, Snapshot, SnapshotHeader};
 use mesa_types::predecessor::{Predecessor, StakedKey};
 use mesa_types::state::StateTables;
@@ -46,7 +47,7 @@ rpc_listen = "127.0.0.1:8890"
 #[derive(Clone, Debug, Default)]
 #[allow(missing_docs, reason = "each field is an option of the command")]
 pub struct RecoveryOptions {
-    /// `genesis.snapshot` and `peers.json` are in its directory.
+    /// `peers.json` and any `genesis.snapshot` are in its directory.
     pub genesis_file: PathBuf,
     pub source_paths: Vec<PathBuf>,
     pub output_directory: PathBuf,
@@ -119,7 +120,12 @@ pub fn write_successor(options: &RecoveryOptions, report_progress: &dyn Fn(&str)
     let archive_directory = staging_directory.join(PREDECESSOR_DIRECTORY);
     mesa_files::create_directory(&archive_directory)?;
     copy_file(&options.genesis_file, &archive_directory.join(GENESIS_FILE))?;
-    copy_file(&genesis_snapshot_file, &archive_directory.join(SNAPSHOT_FILE))?;
+    if genesis_snapshot_file.is_dir() {
+        let copy = SegmentDirectory::new(&archive_directory.join(SNAPSHOT_FILE));
+        copy.link_snapshot(&resolve_genesis_path(&genesis_snapshot_file), None)?;
+    } else if genesis_snapshot_file.try_exists()? {
+        copy_file(&genesis_snapshot_file, &archive_directory.join(SNAPSHOT_FILE))?;
+    }
     mesa_files::replace_file(&archive_directory.join(ARCHIVE_CONFIG_FILE), ARCHIVE_CONFIG.as_bytes())?;
     let request = ChainRequest {
         genesis_snapshot_file: &genesis_snapshot_file,
@@ -298,8 +304,8 @@ fn write_genesis(
         true => previous_peers.get(id.to_index()).cloned().unwrap_or_default(),
         false => String::from_utf8_lossy(&member.address).into(),
     }));
-    Snapshot { header: SnapshotHeader::from_genesis(&genesis), tables }
-        .write(&directory.join(SNAPSHOT_FILE))?;
+    let snapshot = Snapshot { header: SnapshotHeader::from_genesis(&genesis), tables };
+    GenesisState::write_snapshot(snapshot, &directory.join(SNAPSHOT_FILE))?;
     for (name, text) in [
         (GENESIS_FILE, serde_json::to_string_pretty(&genesis)?),
         (PEERS_FILE, serde_json::to_string_pretty(&peers)?),

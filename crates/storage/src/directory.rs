@@ -99,7 +99,7 @@ pub struct StoredSnapshot {
 }
 
 impl DataDirectory {
-    /// Locks `path`, creating it if it is absent, and removes unpublished snapshots and metadata files.
+    /// Locks `path`, creating it if it is absent, removes unpublished files, and adopts a complete download.
     pub fn open(path: &Path, chain_id: ChainId) -> Result<Self> {
         Self::open_with_blocks(path, None, chain_id)
     }
@@ -144,6 +144,7 @@ impl DataDirectory {
                 }
             }
         }
+        crate::segments::StagedState::new(&directory).adopt_download()?;
         Ok(directory)
     }
 

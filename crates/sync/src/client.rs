@@ -6,6 +6,7 @@ use std::time::Duration;
 use mesa_consensus::Protocol;
 use mesa_crypto::SetHistory;
 use mesa_replica::{REPLAY_SAMPLE_DURATION, ReplaySample};
+use mesa_storage::segments::StagedState;
 use mesa_types::{Hash, Slot, ValidatorId};
 
 use crate::backfill::Backfill;
@@ -13,14 +14,17 @@ use crate::checkpoints::CheckpointSync;
 use crate::engine::Port;
 use crate::fetcher::Fetcher;
 use crate::members::Members;
+use crate::protocol::SnapshotOffer;
+use crate::segment_download::{SegmentDownload, SourceFaults, collect_segment_offers};
 use crate::snapshot_download::{
     DownloadError, MIN_BYTES_PER_SECOND, SnapshotDownload, check_local_tip, collect_offers,
+    tolerate_full_disk,
 };
 use crate::{
     BackfillTarget, CheckpointTarget, SnapshotTarget, SyncEngine, TrustedResult, get_current_committee,
 };
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A backfill that waits for a catch-up checks at this interval whether it has ended.
 const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -28,6 +32,9 @@ const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The interval between those comparisons doubles up to this limit.
 const MAX_STALL_CHECK_INTERVAL: Duration = Duration::from_secs(64);
+
+/// Segments are packed and arrive from several peers, so they are installed this many times as fast as a whole file.
+const SEGMENT_SPEEDUP: u64 = 4;
 
 /// What a [`SyncEngine`] knows about its network.
 pub struct SyncConfig {
@@ -71,13 +78,20 @@ pub trait SyncHost: BackfillTarget + CheckpointTarget + SnapshotTarget {
     fn get_status(&self) -> HostStatus;
     /// Lists the connected peers.
     fn list_peers(&self) -> Vec<ValidatorId>;
+    /// Returns where segments are downloaded to. Without that, the node downloads only whole files.
+    fn get_staged_state(&self) -> Option<StagedState>;
 }
 
 impl<'a> SyncEngine<'a> {
     /// Creates the engine of `host`. It starts with its first input.
     pub fn new(config: SyncConfig, host: &'a impl SyncHost) -> Self {
         let port = Port::new(config.seed);
-        let client = Client { fetcher: Fetcher::new(port.clone(), REQUEST_TIMEOUT), config, host };
+        let client = Client {
+            fetcher: Fetcher::new(port.clone(), REQUEST_TIMEOUT),
+            config,
+            host,
+            faults: SourceFaults::default(),
+        };
         Self::from_task(port, client.run_until_snapshot())
     }
 }
@@ -86,6 +100,7 @@ struct Client<'a, H> {
     config: SyncConfig,
     host: &'a H,
     fetcher: Fetcher,
+    faults: SourceFaults,
 }
 
 impl<H: SyncHost> Client<'_, H> {
@@ -131,6 +146,9 @@ impl<H: SyncHost> Client<'_, H> {
                 backfill_time = port.get_time() + CATCH_UP_POLL_INTERVAL;
                 continue;
             }
+            if let Some(Err(error)) = host.get_staged_state().map(|staged| staged.discard_download()) {
+                tracing::warn!(%error, "cannot delete an unfinished download");
+            }
             if port.get_time() >= checkpoint_time {
                 let members = self.config.list_members(host);
                 let delay = checkpoints.run_step(host, &mut self.fetcher, &members).await;
@@ -173,20 +191,31 @@ impl<H: SyncHost> Client<'_, H> {
             height: chain.get_confirmed_height(),
             elapsed: port.get_time() - start_time,
         };
-        let offers = loop {
+        let is_useful = |offer: &SnapshotOffer| {
+            sample_replay().is_download_faster(offer.height, offer.length / SEGMENT_SPEEDUP)
+        };
+        let staged = host.get_staged_state();
+        let (segment_offers, offers) = loop {
             port.sleep_for(REPLAY_SAMPLE_DURATION).await;
             if !host.get_status().is_log_replayed {
                 return Ok(None);
             }
             // Peers may have replaced their snapshots since the last round.
-            let mut offers = collect_offers(&mut self.fetcher, &host.list_peers()).await;
+            let mut peers = host.list_peers();
+            let segment_offers =
+                collect_segment_offers(&mut self.fetcher, if staged.is_some() { &peers } else { &[] }).await;
+            peers.retain(|peer| {
+                !segment_offers.contains_key(peer) && !self.faults.wrong_segments.contains(peer)
+            });
+            let mut offers = collect_offers(&mut self.fetcher, &peers).await;
             let sample = sample_replay();
             offers.retain(|offer, _| sample.is_download_faster(offer.height, offer.length));
-            if offers.is_empty() {
-                return Ok(None);
-            }
-            if offers.keys().any(|offer| sample.is_conclusive(offer.height, offer.length)) {
-                break offers;
+            let useful_offers = segment_offers.values().flatten().filter(|offer| is_useful(offer));
+            let is_conclusive = |offer: &SnapshotOffer| sample.is_conclusive(offer.height, offer.length);
+            match useful_offers.chain(offers.keys()).map(is_conclusive).max() {
+                None => return Ok(None),
+                Some(true) => break (segment_offers, offers),
+                Some(false) => {}
             }
         };
         let mut download = SnapshotDownload {
@@ -200,6 +229,28 @@ impl<H: SyncHost> Client<'_, H> {
                 host.get_status().is_log_replayed && sample_replay().is_restart_faster(height)
             },
         };
-        download.install_snapshot(offers, min_bytes_per_second).await.map(Some)
+        if let Some(staged) = &staged {
+            let mut download = SegmentDownload {
+                common: &mut download,
+                staged,
+                faults: &mut self.faults,
+                list_peers: &|| host.list_peers(),
+                is_useful: &is_useful,
+                genesis_header: None,
+            };
+            match download
+                .install_state(segment_offers, min_bytes_per_second)
+                .await
+                .map_err(tolerate_full_disk)
+            {
+                Err(DownloadError::Peer(_) | DownloadError::Slow(_)) if !offers.is_empty() => {}
+                Err(DownloadError::Peer(error)) => {
+                    tracing::warn!("replay continues: {error:#}");
+                    return Err(DownloadError::Peer(error));
+                }
+                result => return result.map(Some),
+            }
+        }
+        download.install_snapshot(host, offers, min_bytes_per_second).await.map(Some)
     }
 }

@@ -6,6 +6,7 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use mesa_storage::BlockSummary;
+use mesa_storage::segments::SegmentId;
 use mesa_types::{BlockResult, Confirmation};
 
 const VERSION: u8 = 1;
@@ -20,11 +21,11 @@ pub const TARGET_BATCH_BYTES: usize = 3 << 20;
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
 pub enum Object {
-    /// A list of [`SnapshotOffer`].
+    /// A list of [`SnapshotOffer`], newest first. Only release 0.5.0 and earlier need it and `Snapshot`.
     Offers = 0,
     /// The sidecar of the snapshot at `height`.
     Sidecar { height: u64 } = 1,
-    /// The snapshot file at `height`.
+    /// The specification's encoding of the snapshot at `height`.
     Snapshot { height: u64 } = 2,
     /// A [`BlockBatch`] with a prefix of `heights`.
     Blocks { heights: Range<u64> } = 3,
@@ -34,7 +35,15 @@ pub enum Object {
     Results { heights: Range<u64> } = 7,
     /// A list with an `Option<Hash>` for each of a prefix of `numbers`. Builds without rules version 5 do not answer.
     Checkpoints { numbers: Range<u64> } = 8,
+    /// The manifest at `height`.
+    Manifest { height: u64 } = 9,
+    /// The [`mesa_storage::segments::SegmentUpdate`] that takes `segment` from `base_height` to `height`.
+    Segment { height: u64, segment: SegmentId, base_height: Option<u64> } = 10,
 }
+
+/// Like [`Object::Offers`], for manifests. Only a node that answers it gets the tags 9 and 10: release 0.5.0 refuses this
+/// object, but closes a feed connection at an unknown tag.
+pub const SEGMENT_OFFERS: Object = Object::Snapshot { height: u64::MAX };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Request {

@@ -6,27 +6,31 @@ use std::time::Duration;
 
 use anyhow::Context;
 use mesa_consensus::Proposal;
+use mesa_storage::segments::{Manifest, SegmentId, SegmentUpdate, UpdateSource};
 use mesa_storage::{
     BlockSummary, ChainStore, ConfirmationProof, DataDirectory, SnapshotContent, StorageError, StoredBlock,
 };
 use mesa_types::BlockHeader;
 
 use crate::protocol::{
-    BatchBlock, BlockBatch, CHUNK_BYTES, Chunk, MAX_BATCH_BLOCKS, Object, Reply, Request, SnapshotOffer,
-    TARGET_BATCH_BYTES, encode,
+    BatchBlock, BlockBatch, CHUNK_BYTES, Chunk, MAX_BATCH_BLOCKS, Object, Reply, Request, SEGMENT_OFFERS,
+    SnapshotOffer, TARGET_BATCH_BYTES, encode,
 };
 use crate::snapshot_download::MAX_OFFERS_PER_PEER;
 use crate::{LocalChain, MAX_CHECKPOINT_COUNT, MAX_RESULT_COUNT};
 
 /// The limit on the rate of all replies together, which bounds the cost of serving.
 const SERVED_BYTES_PER_SECOND: f64 = 128e6;
-const CACHED_OBJECT_COUNT: usize = 8;
+const CACHED_OBJECT_COUNT: usize = 16;
+/// What opening the change log counts against that rate.
+const LOG_OPENING_BYTES: usize = 4 << 20;
 /// An unused object is dropped after this time, which also frees the disk space of a replaced snapshot.
 const CACHE_TIMEOUT: Duration = Duration::from_secs(10);
 
 enum Content {
     /// The open file stays readable after a newer snapshot replaces it.
     File(SnapshotContent),
+    Segment(SegmentUpdate),
     Encoded(Vec<u8>),
 }
 
@@ -42,6 +46,8 @@ pub struct SyncServer<'a> {
     directory: &'a DataDirectory,
     /// The least recently used comes first.
     cache: VecDeque<CachedObject>,
+    /// The change log of the last requested segment, and when it was opened.
+    update_source: Option<(UpdateSource, Duration)>,
     /// The size of the object that the current request made the server read. It counts even if the reply is short.
     loaded_bytes: usize,
 }
@@ -49,7 +55,7 @@ pub struct SyncServer<'a> {
 impl<'a> SyncServer<'a> {
     /// Serves the history of `store` and the snapshots of its `directory`.
     pub fn new(store: &'a ChainStore, directory: &'a DataDirectory) -> Self {
-        Self { store, directory, cache: VecDeque::new(), loaded_bytes: 0 }
+        Self { store, directory, cache: VecDeque::new(), update_source: None, loaded_bytes: 0 }
     }
 
     /// Returns the reply to `request`, and the earliest time for the next call.
@@ -66,37 +72,41 @@ impl<'a> SyncServer<'a> {
     /// Drops the objects that are unused at `time`. Call it every few seconds.
     pub fn evict_objects(&mut self, time: Duration) {
         self.cache.retain(|cached| time < cached.last_use + CACHE_TIMEOUT);
+        self.update_source.take_if(|(_, opening_time)| time >= *opening_time + CACHE_TIMEOUT);
     }
 
     fn read_chunk(&mut self, time: Duration, object: &Object, offset: u64) -> anyhow::Result<Chunk> {
         let index = self.cache.iter().position(|cached| cached.object == *object);
-        let mut content = match index.and_then(|index| self.cache.remove(index)) {
+        let content = match index.and_then(|index| self.cache.remove(index)) {
             Some(cached) => cached.content,
             None => {
-                let content = self.load_object(object)?;
-                if let Content::Encoded(bytes) = &content {
-                    self.loaded_bytes = bytes.len();
-                }
+                let content = self.load_object(time, object)?;
+                self.loaded_bytes += match &content {
+                    Content::File(_) => 0,
+                    Content::Segment(update) => update.count_loaded_bytes(),
+                    Content::Encoded(bytes) => bytes.len(),
+                };
                 content
             }
         };
         let object_length = match &content {
             Content::File(file) => file.get_length(),
+            Content::Segment(update) => update.get_length(),
             Content::Encoded(bytes) => bytes.len() as u64,
         };
         let remaining_length = object_length
             .checked_sub(offset)
             .with_context(|| format!("offset {offset} is beyond the object's {object_length} bytes"))?;
         let chunk_length = remaining_length.min(CHUNK_BYTES) as usize;
-        let bytes = match &mut content {
-            Content::File(file) => {
-                let mut bytes = vec![0; chunk_length];
-                file.read_into(&mut bytes, offset)?;
-                bytes
-            }
-            Content::Encoded(encoded) => encoded[offset as usize..][..chunk_length].to_vec(),
-        };
-        if object_length > CHUNK_BYTES {
+        let mut bytes = vec![0; chunk_length];
+        match &content {
+            Content::File(file) => file.read_into(&mut bytes, offset)?,
+            Content::Segment(update) => update.read_into(&mut bytes, offset)?,
+            Content::Encoded(encoded) => bytes.copy_from_slice(&encoded[offset as usize..][..chunk_length]),
+        }
+        // A sent segment would keep a replaced file on the disk.
+        let is_sent = matches!(content, Content::Segment(_)) && remaining_length <= CHUNK_BYTES;
+        if object_length > CHUNK_BYTES && !is_sent {
             if self.cache.len() == CACHED_OBJECT_COUNT {
                 self.cache.pop_front();
             }
@@ -105,8 +115,45 @@ impl<'a> SyncServer<'a> {
         Ok(Chunk { object_length, bytes })
     }
 
-    fn load_object(&self, object: &Object) -> anyhow::Result<Content> {
+    fn open_update(
+        &mut self,
+        time: Duration,
+        height: u64,
+        segment: SegmentId,
+        base_height: Option<u64>,
+    ) -> anyhow::Result<SegmentUpdate> {
+        // A rotation outdates the open log's list of files.
+        if let Some((source, _)) =
+            self.update_source.as_ref().filter(|(source, _)| source.get_height() == height)
+            && let Ok(update) = source.open_update(segment, base_height)
+        {
+            return Ok(update);
+        }
+        self.loaded_bytes += LOG_OPENING_BYTES;
+        let (source, _) =
+            self.update_source.insert((UpdateSource::open(&self.directory.get_segments(), height)?, time));
+        Ok(source.open_update(segment, base_height)?)
+    }
+
+    fn list_segment_offers(&self) -> anyhow::Result<Vec<SnapshotOffer>> {
+        let segments = self.directory.get_segments();
+        let build_offer = |height| {
+            let manifest = Manifest::read(&segments.get_manifest_path(height)).ok()?;
+            Some(SnapshotOffer { height, length: manifest.get_content_length() })
+        };
+        let heights = segments.list_files()?.manifests.into_iter().rev();
+        Ok(heights.filter_map(build_offer).take(MAX_OFFERS_PER_PEER).collect())
+    }
+
+    fn load_object(&mut self, time: Duration, object: &Object) -> anyhow::Result<Content> {
         Ok(Content::Encoded(match object {
+            _ if *object == SEGMENT_OFFERS => encode(&self.list_segment_offers()?),
+            Object::Manifest { height } => {
+                encode(&Manifest::read(&self.directory.get_segments().get_manifest_path(*height))?)
+            }
+            &Object::Segment { height, segment, base_height } => {
+                return self.open_update(time, height, segment, base_height).map(Content::Segment);
+            }
             Object::Snapshot { height } => {
                 return Ok(Content::File(SnapshotContent::open_direct(
                     &self.directory.get_snapshot_path(*height),

@@ -1,4 +1,4 @@
-//! Chooses a peer's snapshot, downloads it, verifies it and publishes it.
+//! The checks that every downloaded state passes, and the download of a whole file from peers of release 0.5.0.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,7 +17,7 @@ use crate::members::Members;
 use crate::protocol::{Object, SnapshotOffer};
 use crate::{ChainConflict, LocalChain};
 
-const OFFER_GRACE_PERIOD: Duration = Duration::from_millis(200);
+pub(crate) const OFFER_GRACE_PERIOD: Duration = Duration::from_millis(200);
 pub(crate) const MAX_OFFERS_PER_PEER: usize = 2;
 const MAX_SOURCE_COUNT: usize = 8;
 /// Every offer is tried at the first minimum rate before any is tried at the second. A faulty peer must therefore
@@ -26,18 +26,22 @@ pub(crate) const MIN_BYTES_PER_SECOND: [f64; 2] = [32e6, 8e6];
 /// An offer may be this much longer than twice the median offer. The limit keeps a faulty peer from filling the disk.
 const LENGTH_MARGIN_BYTES: u64 = 64 << 20;
 
-/// The storage of one downloaded snapshot.
-pub trait SnapshotTarget {
+/// The node that receives a state.
+pub trait StateTarget {
     /// Frees disk space for a download of `length` bytes, and fails if it does not fit.
     fn reserve_space(&self, _length: u64) -> Result<(), StorageError> {
         Ok(())
     }
+    /// Makes the node's confirmed blocks up to `height` durable, because every start from that snapshot skips them.
+    fn prepare_publication(&self, height: u64) -> anyhow::Result<()>;
+}
+
+/// The storage of one downloaded snapshot file.
+pub trait SnapshotTarget: StateTarget {
     /// Writes `bytes` at `offset` of the download. The first call after [`Self::discard_download`] starts a new one.
     fn write_chunk(&self, offset: u64, bytes: &[u8]) -> anyhow::Result<()>;
     /// Has the auditor check the download against the state hash in its header.
     fn verify_download(&self) -> Result<(), String>;
-    /// Makes the node's confirmed blocks up to `height` durable, because every start from that snapshot skips them.
-    fn prepare_publication(&self, height: u64) -> anyhow::Result<()>;
     /// Publishes the download, if its header is that of the last block of `sidecar`.
     fn publish_download(&self, sidecar: SnapshotSidecar) -> Result<(), StorageError>;
     /// Deletes an unpublished download.
@@ -61,7 +65,7 @@ pub(crate) enum DownloadError {
 }
 
 /// A snapshot that does not fit fails only its offer. Replay continues, and a later attempt may find more space.
-fn tolerate_full_disk(error: DownloadError) -> DownloadError {
+pub(crate) fn tolerate_full_disk(error: DownloadError) -> DownloadError {
     match error {
         DownloadError::Storage(error) if error.downcast_ref().is_some_and(StorageError::is_out_of_space) => {
             DownloadError::Peer(error)
@@ -114,7 +118,7 @@ pub(crate) fn plan_attempts(
 
 pub(crate) struct SnapshotDownload<'a> {
     pub fetcher: &'a mut Fetcher,
-    pub target: &'a dyn SnapshotTarget,
+    pub target: &'a dyn StateTarget,
     pub chain: &'a dyn LocalChain,
     pub members: &'a Members,
     pub sets: &'a SetHistory,
@@ -128,6 +132,7 @@ impl SnapshotDownload<'_> {
     /// `min_bytes_per_second`, it fails with [`DownloadError::Slow`].
     pub async fn install_snapshot(
         &mut self,
+        target: &dyn SnapshotTarget,
         offers: Offers,
         min_bytes_per_second: f64,
     ) -> Result<u64, DownloadError> {
@@ -135,9 +140,11 @@ impl SnapshotDownload<'_> {
         let mut failure = DownloadError::Peer(anyhow!("every offer has failed"));
         for (offer, sources) in attempts {
             tracing::info!(offer.height, offer.length, ?sources, "downloading a snapshot");
-            let result =
-                self.try_offer(offer, &sources, min_bytes_per_second).await.map_err(tolerate_full_disk);
-            self.target.discard_download();
+            let result = self
+                .try_offer(target, offer, &sources, min_bytes_per_second)
+                .await
+                .map_err(tolerate_full_disk);
+            target.discard_download();
             self.fetcher.port.update_time().await;
             let Err(error @ (DownloadError::Peer(_) | DownloadError::Slow(_))) = result else {
                 return result.map(|()| offer.height);
@@ -152,11 +159,12 @@ impl SnapshotDownload<'_> {
 
     async fn try_offer(
         &mut self,
+        target: &dyn SnapshotTarget,
         offer: SnapshotOffer,
         sources: &[ValidatorId],
         min_bytes_per_second: f64,
     ) -> Result<(), DownloadError> {
-        let (sidecar, target) = (self.fetch_sidecar(sources, offer.height).await?, self.target);
+        let sidecar = self.fetch_sidecar(sources, offer.height).await?;
         target.reserve_space(offer.length).map_err(|error| DownloadError::Storage(error.into()))?;
         let object = Object::Snapshot { height: offer.height };
         let store_chunk = |offset, bytes: &[u8]| target.write_chunk(offset, bytes);
@@ -176,7 +184,11 @@ impl SnapshotDownload<'_> {
     }
 
     /// Asks all `peers` for the sidecar at `height`, and returns the first valid one.
-    async fn fetch_sidecar(&mut self, peers: &[ValidatorId], height: u64) -> anyhow::Result<SnapshotSidecar> {
+    pub async fn fetch_sidecar(
+        &mut self,
+        peers: &[ValidatorId],
+        height: u64,
+    ) -> anyhow::Result<SnapshotSidecar> {
         let mut result = Err(anyhow!("no source has sent the sidecar"));
         let handle_sidecar = |_, sidecar| {
             result = verify_sidecar(self.sets, self.protocol, &sidecar, height).map(|()| sidecar);

@@ -4,12 +4,15 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::path::Path;
 
+use mesa_storage::segments::StagedState;
 use mesa_storage::{
     ChainStore, DataDirectory, DownloadFile, ReadLevel, SnapshotSidecar, StorageError, StoredBlock,
 };
 use mesa_types::{Hash, ValidatorId};
 
-use crate::{BackfillTarget, CheckpointTarget, HostStatus, LocalChain, SnapshotTarget, SyncHost};
+use crate::{
+    BackfillTarget, CheckpointTarget, HostStatus, LocalChain, SnapshotTarget, StateTarget, SyncHost,
+};
 
 /// The parts of a node other than its storage.
 pub trait SyncNode {
@@ -45,6 +48,10 @@ impl SyncHost for StoreHost<'_> {
 
     fn list_peers(&self) -> Vec<ValidatorId> {
         self.node.list_peers()
+    }
+
+    fn get_staged_state(&self) -> Option<StagedState> {
+        Some(StagedState::new(self.directory))
     }
 }
 
@@ -84,11 +91,17 @@ impl CheckpointTarget for StoreHost<'_> {
     }
 }
 
-impl SnapshotTarget for StoreHost<'_> {
+impl StateTarget for StoreHost<'_> {
     fn reserve_space(&self, length: u64) -> Result<(), StorageError> {
         self.store.reserve_download_space(length)
     }
 
+    fn prepare_publication(&self, height: u64) -> anyhow::Result<()> {
+        Ok(self.store.flush_below_snapshot(height)?)
+    }
+}
+
+impl SnapshotTarget for StoreHost<'_> {
     fn write_chunk(&self, offset: u64, bytes: &[u8]) -> anyhow::Result<()> {
         Ok(self.download.borrow_mut().write_chunk(offset, bytes)?)
     }
@@ -99,10 +112,6 @@ impl SnapshotTarget for StoreHost<'_> {
             return Err("the download is a diff, expected a full snapshot".into());
         }
         self.node.verify_snapshot(&path)
-    }
-
-    fn prepare_publication(&self, height: u64) -> anyhow::Result<()> {
-        Ok(self.store.flush_below_snapshot(height)?)
     }
 
     fn publish_download(&self, sidecar: SnapshotSidecar) -> Result<(), StorageError> {

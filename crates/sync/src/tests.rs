@@ -5,6 +5,7 @@ mod engine;
 mod formats;
 mod linking;
 mod retired_keys;
+mod segments;
 mod shared_link;
 mod snapshots;
 mod stores;
@@ -50,13 +51,17 @@ impl Chain {
 
     /// Builds a chain whose blocks from `fork_height` on differ from those of [`Chain::with_height`].
     fn with_fork(last_height: u64, fork_height: u64) -> Self {
+        Self::with_states(last_height, fork_height, |_| Hash::ZERO)
+    }
+
+    fn with_states(last_height: u64, fork_height: u64, get_state_hash: impl Fn(u64) -> Hash) -> Self {
         let keys = ValidatorKeys::new(SigningKey::from_seed([1; 32]));
         let genesis = Genesis {
             version: 1,
             name: "sync".into(),
             predecessor: None,
             rules_version: None,
-            state_hash: Hash::ZERO,
+            state_hash: get_state_hash(0),
             scheme: SignatureScheme::Ed25519,
             slot_duration_ms: 20,
             window_timeout_ms: 200,
@@ -78,8 +83,12 @@ impl Chain {
             let (block_id, mut receipts) = (header.compute_id(&chain_id), ReceiptList::default());
             receipts.push(TransactionId(block_id.0), Code::Applied, 0, &[]);
             let receipts_hash = mesa_ledger::compute_receipts_hash(&receipts);
-            result =
-                BlockResult { parent_result_hash: result.compute_hash(), block_id, receipts_hash, ..result };
+            result = BlockResult {
+                parent_result_hash: result.compute_hash(),
+                block_id,
+                receipts_hash,
+                state_hash: get_state_hash(height),
+            };
             let summary = BlockSummary { header, result };
             BatchBlock {
                 summary,

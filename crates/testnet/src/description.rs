@@ -140,7 +140,11 @@ impl NetworkDescription {
         let earlier_chain_ids = self.check_chain_unused(chain_id)?;
         let monitoring_port =
             rpc_address.port().checked_add(1).context("base port is 65535, expected less")?;
-        let genesis = directory.write_genesis(&self.chain, tables, validators)?;
+        let genesis = directory.write_genesis(
+            &self.chain,
+            crate::directory::InitialTables::Loaded(tables),
+            validators,
+        )?;
         for (index, peer) in peer_listeners.into_iter().enumerate() {
             let monitoring = SocketAddr::new(rpc_address.ip(), monitoring_port);
             directory.write_config(

@@ -15,6 +15,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use mesa_crypto::KeyFile;
 use mesa_node::tls::TlsConfig;
+use mesa_storage::segments::GenesisState;
 use mesa_storage::{Snapshot, SnapshotHeader};
 use mesa_types::state::StateTables;
 use mesa_types::{Genesis, Hash, ValidatorInfo};
@@ -113,16 +114,28 @@ impl NetworkDirectory {
     pub(crate) fn write_genesis(
         &self,
         parameters: &ChainParameters,
-        tables: StateTables,
+        state: InitialTables<'_>,
         validators: Vec<(ValidatorInfo, String)>,
     ) -> anyhow::Result<Genesis> {
-        let genesis_path = self.get_genesis_path();
+        let (genesis_path, snapshot_path) = (self.get_genesis_path(), self.get_snapshot_path());
         ensure!(!genesis_path.exists(), "{} already exists and is never overwritten", genesis_path.display());
         let (validators, peers): (Vec<_>, Vec<_>) = validators.into_iter().unzip();
-        let genesis = parameters.build_genesis(mesa_ledger::compute_state_hash(&tables), validators)?;
+        // A wrong parameter must not cost the time of a large state.
+        let mut genesis = parameters.build_genesis(Hash::ZERO, validators)?;
         create_directory(&self.0)?;
-        Snapshot { header: SnapshotHeader::from_genesis(&genesis), tables }
-            .write(&self.get_snapshot_path())?;
+        let mut build_header = |state_hash| {
+            genesis.state_hash = state_hash;
+            SnapshotHeader::from_genesis(&genesis)
+        };
+        match state {
+            InitialTables::Loaded(tables) => {
+                let header = build_header(mesa_ledger::compute_state_hash(&tables));
+                GenesisState::write_snapshot(Snapshot { header, tables }, &snapshot_path)?
+            }
+            InitialTables::Derived(state) => {
+                state.write_segments(&snapshot_path, |hash| anyhow::Ok(build_header(hash)))?
+            }
+        }
         write_json(&self.0.join(PEERS_FILE), &peers)?;
         write_json(&genesis_path, &genesis)?;
         Ok(genesis)
@@ -160,6 +173,12 @@ impl NetworkDirectory {
         config.save(&path)?;
         Config::load(&path)
     }
+}
+
+/// The state that [`NetworkDirectory::write_genesis`] writes.
+pub(crate) enum InitialTables<'a> {
+    Loaded(StateTables),
+    Derived(GenesisState<'a>),
 }
 
 /// The addresses on which one validator listens.

@@ -109,23 +109,71 @@ fn build_demo_tables(global: Global, seed: &str) -> StateTables {
 }
 
 fn build_benchmark_tables(global: Global, layout: &StateLayout) -> StateTables {
+    let mut tables = build_small_tables(global, layout);
+    tables.wallets = vec![Wallet::default(); layout.wallet_count as usize];
+    tables.accounts = vec![Account::default(); layout.count_accounts_before(layout.wallet_count) as usize];
+    fill_wallets(layout, 0, &mut tables.wallets);
+    fill_accounts(layout, 0, &mut tables.accounts);
+    tables
+}
+
+/// Derives the wallets from `first_id` on, on all cores.
+pub(crate) fn fill_wallets(layout: &StateLayout, first_id: u32, wallets: &mut [Wallet]) {
+    wallets.par_iter_mut().enumerate().with_min_len(64).for_each(|(index, record)| {
+        let wallet = WalletId(first_id + index as u32);
+        let last_account = AccountId(layout.count_accounts_before(wallet.0 + 1) as u32 - 1);
+        *record =
+            Wallet { key: derive_wallet_key(wallet).get_public_key(), last_account, ..Wallet::default() };
+    });
+}
+
+fn iter_accounts(layout: &StateLayout, wallet: WalletId) -> impl Iterator<Item = Account> {
+    let balance =
+        if layout.is_market_maker(wallet) { layout.market_maker_balance } else { layout.initial_balance };
+    let first_id = layout.get_fee_account(wallet).0;
+    (0..layout.count_accounts(wallet)).map(move |position| {
+        let previous_account =
+            if position == 0 { AccountId::NONE } else { AccountId(first_id + position - 1) };
+        Account::new(wallet, layout.get_asset(wallet, position), balance, previous_account)
+    })
+}
+
+/// Derives the accounts from `first_id` on.
+pub(crate) fn fill_accounts(layout: &StateLayout, first_id: u32, accounts: &mut [Account]) {
+    let mut owners = 0..layout.wallet_count;
+    while owners.len() > 1 {
+        let middle = owners.start.midpoint(owners.end);
+        *if layout.count_accounts_before(middle) <= first_id.into() {
+            &mut owners.start
+        } else {
+            &mut owners.end
+        } = middle;
+    }
+    let records =
+        (owners.start..layout.wallet_count).flat_map(|wallet| iter_accounts(layout, WalletId(wallet)));
+    let skipped_count = first_id - layout.get_fee_account(WalletId(owners.start)).0;
+    accounts
+        .iter_mut()
+        .zip(records.skip(skipped_count as usize))
+        .for_each(|(target, record)| *target = record);
+}
+
+/// Builds the tables of `layout` other than the wallets and the accounts.
+pub(crate) fn build_small_tables(global: Global, layout: &StateLayout) -> StateTables {
     let mut tables = StateTables { global, ..StateTables::default() };
     tables.assets.push(build_asset("USD", 2, 0).expect("the asset is valid"));
     for index in 1..layout.asset_count {
         tables.assets.push(build_asset(&format!("ASSET{index}"), 0, 0).expect("the asset is valid"));
     }
-    tables.wallets.reserve_exact(layout.wallet_count as usize);
-    tables.accounts.reserve_exact(layout.count_accounts_before(layout.wallet_count) as usize);
-    let keys: Vec<_> = (0..layout.wallet_count)
-        .into_par_iter()
-        .map(|index| derive_wallet_key(WalletId(index)).get_public_key())
-        .collect();
-    for (wallet, key) in (0..).map(WalletId).zip(keys) {
-        let balance =
-            if layout.is_market_maker(wallet) { layout.market_maker_balance } else { layout.initial_balance };
-        let balances =
-            (0..layout.count_accounts(wallet)).map(|position| (layout.get_asset(wallet, position), balance));
-        append_wallet(&mut tables, key, balances);
+    let add_balances = |mut sums: Vec<u64>, wallet| {
+        iter_accounts(layout, WalletId(wallet))
+            .for_each(|account| sums[account.asset.to_index()] += account.balance);
+        sums
+    };
+    let partial_sums =
+        (0..layout.wallet_count).into_par_iter().fold(|| vec![0; layout.asset_count as usize], add_balances);
+    for sums in partial_sums.collect::<Vec<_>>() {
+        tables.assets.iter_mut().zip(sums).for_each(|(asset, sum)| asset.supply += sum);
     }
     let deposit = layout.market_maker_balance;
     for base_asset in (1..=layout.market_count).map(AssetId) {
@@ -162,6 +210,11 @@ mod tests {
             totals[0] += seats.iter().map(|seat| seat.quote_free).sum::<u64>();
         }
         assert_eq!(tables.assets.iter().map(|asset| asset.supply).collect::<Vec<_>>(), totals);
+        for first_id in [1, 13, 519, 520, 1000] {
+            let mut accounts = [Account::default(); 30];
+            fill_accounts(&layout, first_id, &mut accounts);
+            assert_eq!(accounts, tables.accounts[first_id as usize..][..30]);
+        }
         assert_eq!(tables.wallets[199].key, derive_wallet_key(WalletId(199)).get_public_key());
     }
 }

@@ -2,18 +2,25 @@
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, ensure};
 use mesa_crypto::{KeyFile, SigningKey, ValidatorKeys};
+use mesa_storage::segments::GenesisState;
 use mesa_storage::{BlockLog, DataDirectory, DirectoryOwner};
+use mesa_types::state::Wallet;
 use mesa_types::{Genesis, ValidatorId, WalletId};
 use mesa_validator::Tuning;
 use rayon::prelude::*;
 
-use crate::directory::{Listeners, create_directory, select_peer_bind_address};
-use crate::state::{derive_demo_key, derive_key, derive_wallet_key};
+use crate::directory::{InitialTables, Listeners, create_directory, select_peer_bind_address};
+use crate::state::{
+    build_global, build_small_tables, derive_demo_key, derive_key, derive_wallet_key, fill_accounts,
+    fill_wallets,
+};
 use crate::{ChainParameters, DEMO_WALLET_NAMES, InitialState, NetworkDirectory, TlsMode};
 
+const PROGRESS_STEP_PERCENT: u64 = 2;
 const STAKE: u64 = 1_000;
 /// Each validator listens for clients, for peers and for monitoring.
 pub(crate) const PORTS_PER_VALIDATOR: usize = 3;
@@ -84,8 +91,36 @@ impl TestNetwork {
         };
         let validators = stakes.into_par_iter().enumerate().map(build_validator).collect();
         let min_fee = self.parameters.min_fee.unwrap_or(self.state.get_default_min_fee());
-        let tables = self.state.build_tables(&self.seed, min_fee, self.parameters.get_block_cost_limit());
-        directory.write_genesis(&self.parameters, tables, validators)
+        let block_cost_limit = self.parameters.get_block_cost_limit();
+        let layout = match &self.state {
+            InitialState::Workload(layout) | InitialState::Trace(layout)
+                if GenesisState::is_large(layout.wallet_count.into(), layout.account_count) =>
+            {
+                layout
+            }
+            state => {
+                let tables = state.build_tables(&self.seed, min_fee, block_cost_limit);
+                return directory.write_genesis(&self.parameters, InitialTables::Loaded(tables), validators);
+            }
+        };
+        let (wallet_count, derived_count) = (layout.wallet_count, AtomicU64::new(0));
+        let derive_wallets = |first_id, wallets: &mut [Wallet]| {
+            fill_wallets(layout, first_id, wallets);
+            let previous_count = derived_count.fetch_add(wallets.len() as u64, Ordering::Relaxed);
+            let [previous, percent] = [previous_count, previous_count + wallets.len() as u64]
+                .map(|count| 100 * count / u64::from(wallet_count));
+            if percent / PROGRESS_STEP_PERCENT > previous / PROGRESS_STEP_PERCENT {
+                eprintln!("derived {percent}% of {wallet_count} wallets");
+            }
+        };
+        let state = GenesisState {
+            tables: build_small_tables(build_global(min_fee, block_cost_limit), layout),
+            wallets: (wallet_count, &derive_wallets),
+            accounts: (layout.count_accounts_before(wallet_count) as u32, &|first_id, accounts| {
+                fill_accounts(layout, first_id, accounts)
+            }),
+        };
+        directory.write_genesis(&self.parameters, InitialTables::Derived(state), validators)
     }
 
     /// Writes the keys and configurations of one host's validators and initializes their data directories.

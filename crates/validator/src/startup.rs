@@ -12,6 +12,7 @@ use mesa_network::RunningTransport;
 use mesa_node::NodeSettings;
 use mesa_node::api::{MAX_QUEUED_PROOFS, build_rpc_config};
 use mesa_node::full_disk::{is_out_of_space, restart_if_out_of_space, wait_for_disk_space};
+use mesa_node::store::download_missing_state;
 use mesa_overlay::CachingAuthenticator;
 use mesa_replica::{Commit, ConsensusTuning, Evidence, LogBatch, Replica, Topology, build_core_config};
 use mesa_rpc::RpcServer;
@@ -46,7 +47,7 @@ use crate::retirement::RetirementRecord;
 use crate::routing::{PeerSender, Receivers};
 use crate::rules_approval::{RulesApproval, read_approved_version};
 use crate::served_check::ServedCheck;
-use crate::state_sync::{StateSync, SyncHandle};
+use crate::state_sync::{StateSync, SyncHandle, download_state};
 use crate::threads::{Supervisor, install_panic_hook, start_worker_pool};
 use crate::{Config, block_server, committer, evidence, log_writer, mempool_service, receipt_exchange};
 
@@ -68,6 +69,9 @@ fn run_until_failure(config: &Config) -> anyhow::Result<()> {
     mesa_client::add_process_chain(chain_id);
     let settings = identity.get_settings(config);
     run_pending_rebuild(&settings, &directory)?;
+    download_missing_state(&settings, &directory, config.monitoring_listen, || {
+        download_state(config, &identity, &discovery, &directory)
+    })?;
     let (supervisor, fatal_errors) = Supervisor::new();
     let (inbox, metrics) = (Inbox::default(), Arc::new(Metrics::new()));
 

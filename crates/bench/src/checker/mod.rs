@@ -96,8 +96,9 @@ impl Checker {
         };
         let outcomes = Outcomes::create(file, genesis.chain_id)?;
         let mut auditor = match snapshot_path {
-            Some(path) => Auditor::load_snapshot_file(path)
-                .with_context(|| format!("cannot load {}", path.display()))?,
+            Some(path) => {
+                load_genesis_snapshot(path).with_context(|| format!("cannot load {}", path.display()))?
+            }
             None => rebuild_genesis_state(
                 genesis,
                 layout.context("without a history, --genesis-snapshot is required")?,
@@ -263,6 +264,13 @@ impl Checker {
 async fn prepare_blocks(checker: BlockChecker, blocks: Vec<RawBlock>) -> anyhow::Result<Vec<PreparedBlock>> {
     let prepare_all = move || blocks.into_iter().map(|raw| PreparedBlock::new(checker, raw)).collect();
     Ok(tokio::task::spawn_blocking(prepare_all).await?)
+}
+
+fn load_genesis_snapshot(path: &Path) -> anyhow::Result<Auditor> {
+    Ok(match mesa_storage::open_diff_snapshot(&mesa_storage::segments::resolve_genesis_path(path))? {
+        Some(reader) => Auditor::load_snapshot(reader)?,
+        None => Auditor::load_snapshot_file(path)?,
+    })
 }
 
 fn rebuild_genesis_state(genesis: &GenesisInfo, layout: StateLayout) -> anyhow::Result<Auditor> {

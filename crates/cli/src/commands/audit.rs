@@ -144,7 +144,10 @@ fn load_snapshot_file(arguments: &Arguments, json: &[u8]) -> anyhow::Result<Repl
     let path =
         arguments.snapshot.clone().unwrap_or_else(|| arguments.genesis.with_file_name("genesis.snapshot"));
     start_replay(arguments, json, &path.to_string_lossy(), || {
-        Ok(mesa_guard::load_auditor(&path, mesa_storage::open_diff_snapshot)?)
+        Ok(mesa_guard::load_auditor(
+            &mesa_storage::segments::resolve_genesis_path(&path),
+            mesa_storage::open_diff_snapshot,
+        )?)
     })
 }
 

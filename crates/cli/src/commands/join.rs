@@ -15,7 +15,7 @@ use crate::tls_arguments::ServerTlsArguments;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Holds the network's genesis.json, genesis.snapshot and peers.json, and receives a new validator-* directory.
+    /// Holds the network's genesis.json and peers.json, and receives a new validator-* directory.
     #[arg(long = "data-dir", value_name = "DIR", default_value = "mesa-data")]
     directory: PathBuf,
     /// Where the other validators will reach this one.

@@ -14,13 +14,31 @@ use super::file::FIRST_TABLE_OFFSET;
 use crate::checksum::{compute_checksum, extend_checksum};
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{self, NamedFile};
+use crate::segments::PAGE_RECORDS;
+use crate::segments::genesis::{ACCOUNT_TABLE, GenesisSegments, TRADE_SEQUENCE_TABLE, WALLET_TABLE};
 use crate::{DirectReader, Snapshot, SnapshotHeader};
 
 const PAGE_BYTES: u64 = 16 << 10;
 const TABLE_LENGTH_BYTES: u64 = size_of::<u32>() as u64;
 
 /// The state before the first block. Without the file, every read fails with [`StorageError::NoGenesisSnapshot`].
-pub struct GenesisSnapshot(Option<GenesisFile>);
+pub struct GenesisSnapshot(Source);
+
+enum Source {
+    Absent,
+    File(GenesisFile),
+    /// With the trade nonces, once they are read.
+    Segments(Box<GenesisSegments>, OnceLock<Result<FxHashMap<WalletId, u64>>>),
+}
+
+fn read_trade_nonces(segments: &GenesisSegments) -> Result<FxHashMap<WalletId, u64>> {
+    let mut nonces = FxHashMap::default();
+    for index in 0..segments.get_length(TRADE_SEQUENCE_TABLE).div_ceil(PAGE_RECORDS) {
+        let records = segments.read_page::<TradeSequence>(TRADE_SEQUENCE_TABLE, index)?;
+        nonces.extend(records.iter().map(|record| (record.wallet, record.nonce)));
+    }
+    Ok(nonces)
+}
 
 impl GenesisSnapshot {
     /// Fails if a file at `path` lacks the `expected` header or its whole length. `verify` reads and judges all of it on
@@ -32,19 +50,39 @@ impl GenesisSnapshot {
     ) -> Result<Self> {
         if !files::is_present(path)? {
             tracing::info!(path = %path.display(), "the genesis snapshot is absent, so reads of genesis records fail");
-            return Ok(Self(None));
+            return Ok(Self(Source::Absent));
         }
-        GenesisFile::open(path, expected, verify).map(Some).map(Self)
+        Ok(Self(match path.is_dir() {
+            true => Source::Segments(GenesisSegments::open(path, expected)?.into(), OnceLock::new()),
+            false => Source::File(GenesisFile::open(path, expected, verify)?),
+        }))
     }
 
     /// Returns `None` if `account` was opened later.
     pub fn read_balance(&self, account: AccountId) -> Result<Option<u64>> {
-        self.0.as_ref().ok_or(StorageError::NoGenesisSnapshot)?.read_balance(account)
+        match &self.0 {
+            Source::Absent => Err(StorageError::NoGenesisSnapshot),
+            Source::File(file) => file.read_balance(account),
+            Source::Segments(segments, _) => {
+                Ok(segments.read_record::<Account>(ACCOUNT_TABLE, account.0)?.map(|record| record.balance))
+            }
+        }
     }
 
     /// Returns the first nonce of `sequence` on this chain.
     pub fn read_nonce(&self, sequence: SequenceId) -> Result<u64> {
-        self.0.as_ref().ok_or(StorageError::NoGenesisSnapshot)?.read_nonce(sequence)
+        match &self.0 {
+            Source::Absent => Err(StorageError::NoGenesisSnapshot),
+            Source::File(file) => file.read_nonce(sequence),
+            Source::Segments(segments, nonces) if sequence.is_trade => {
+                let nonces =
+                    nonces.get_or_init(|| read_trade_nonces(segments)).as_ref().map_err(Clone::clone)?;
+                Ok(nonces.get(&sequence.wallet).copied().unwrap_or(FIRST_TRADE_NONCE))
+            }
+            Source::Segments(segments, _) => Ok(segments
+                .read_record::<Wallet>(WALLET_TABLE, sequence.wallet.0)?
+                .map_or(0, |record| record.nonce)),
+        }
     }
 }
 

@@ -23,6 +23,7 @@ pub(crate) struct Transfer {
     pub start_time: Duration,
     /// The length that the first chunk has announced.
     length: Option<u64>,
+    max_length: u64,
     bytes: Vec<u8>,
     received_byte_count: u64,
     next_offset: u64,
@@ -35,10 +36,7 @@ impl Transfer {
         let Chunk { object_length, bytes } =
             chunk.with_context(|| format!("the peer does not have {:?}", self.object))?;
         let length = *self.length.get_or_insert(object_length);
-        let max_length = match self.object {
-            Object::Results { .. } | Object::Checkpoints { .. } => CHUNK_BYTES,
-            _ => MAX_OBJECT_BYTES,
-        };
+        let max_length = self.max_length;
         ensure!(length <= max_length, "the object has {length} bytes, expected at most {max_length}");
         let (actual, expected) =
             ((object_length, bytes.len() as u64), (length, (length - offset).min(CHUNK_BYTES)));
@@ -103,6 +101,16 @@ impl<'a> Transfers<'a> {
         self.fetcher.get_timeout()
     }
 
+    /// See [`Fetcher::compute_allowed_duration`].
+    pub fn compute_allowed_duration(&self, byte_count: u64, min_bytes_per_second: f64) -> Duration {
+        self.fetcher.compute_allowed_duration(byte_count, min_bytes_per_second)
+    }
+
+    /// Returns the bytes that the active transfers have received.
+    pub fn count_received_bytes(&self) -> u64 {
+        self.active.values().map(|transfer| transfer.received_byte_count).sum()
+    }
+
     /// Raises the timeouts beyond `elapsed` if the link is being probed and has progressed. Returns whether it did.
     fn extend_timeouts(&mut self, elapsed: Duration) -> bool {
         let previous_timeout = self.get_timeout();
@@ -116,12 +124,22 @@ impl<'a> Transfers<'a> {
 
     /// Starts to download `object` from `peer`, which must have no active transfer.
     pub fn start_transfer(&mut self, peer: ValidatorId, object: Object) {
+        let max_length = match object {
+            Object::Results { .. } | Object::Checkpoints { .. } => CHUNK_BYTES,
+            _ => MAX_OBJECT_BYTES,
+        };
+        self.start_bounded_transfer(peer, object, max_length);
+    }
+
+    /// Like [`Self::start_transfer`]. It fails at the first chunk if the object exceeds `max_length`.
+    pub fn start_bounded_transfer(&mut self, peer: ValidatorId, object: Object, max_length: u64) {
         let offsets = BTreeMap::from([(self.fetcher.send_request(peer, &object, 0), 0)]);
         let (start_time, bytes) = (self.fetcher.port.get_time(), Vec::new());
         let transfer = Transfer {
             object,
             start_time,
             length: None,
+            max_length,
             bytes,
             received_byte_count: 0,
             next_offset: CHUNK_BYTES,

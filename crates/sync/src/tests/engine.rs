@@ -7,6 +7,12 @@ use rand::{Rng, SeedableRng};
 
 use super::*;
 
+impl StateTarget for PartialHistory {
+    fn prepare_publication(&self, _: u64) -> anyhow::Result<()> {
+        Ok(())
+    }
+}
+
 /// It accepts any download and stores none.
 impl SnapshotTarget for PartialHistory {
     fn write_chunk(&self, _: u64, _: &[u8]) -> anyhow::Result<()> {
@@ -14,10 +20,6 @@ impl SnapshotTarget for PartialHistory {
     }
 
     fn verify_download(&self) -> Result<(), String> {
-        Ok(())
-    }
-
-    fn prepare_publication(&self, _: u64) -> anyhow::Result<()> {
         Ok(())
     }
 
@@ -35,6 +37,10 @@ impl SyncHost for PartialHistory {
 
     fn list_peers(&self) -> Vec<ValidatorId> {
         list_ids(4)
+    }
+
+    fn get_staged_state(&self) -> Option<mesa_storage::segments::StagedState> {
+        None
     }
 }
 

@@ -1,4 +1,4 @@
-//! The download of a snapshot.
+//! The download of a whole snapshot from peers of release 0.5.0, and the checks of any snapshot.
 
 use mesa_consensus::Protocol;
 use mesa_storage::{DataDirectory, DownloadFile, Snapshot, SnapshotHeader, StorageError};
@@ -28,7 +28,7 @@ struct Directory<'a> {
     obstacle: Option<Obstacle>,
 }
 
-impl SnapshotTarget for Directory<'_> {
+impl StateTarget for Directory<'_> {
     fn reserve_space(&self, _length: u64) -> Result<(), StorageError> {
         let (kind, path) = (std::io::ErrorKind::StorageFull, self.directory.get_download_path());
         match self.obstacle {
@@ -36,17 +36,6 @@ impl SnapshotTarget for Directory<'_> {
                 Err(StorageError::Io { operation: "write", path, kind, message: String::new() })
             }
             _ => Ok(()),
-        }
-    }
-
-    fn write_chunk(&self, offset: u64, bytes: &[u8]) -> anyhow::Result<()> {
-        Ok(self.download.borrow_mut().write_chunk(offset, bytes)?)
-    }
-
-    fn verify_download(&self) -> Result<(), String> {
-        match std::fs::read(self.directory.get_download_path()).unwrap()[200..] == self.expected_file[200..] {
-            true => Ok(()),
-            false => Err("the tables differ".to_owned()),
         }
     }
 
@@ -58,6 +47,19 @@ impl SnapshotTarget for Directory<'_> {
         );
         anyhow::ensure!(self.obstacle != Some(Obstacle::FullDisk), "the disk is full");
         Ok(())
+    }
+}
+
+impl SnapshotTarget for Directory<'_> {
+    fn write_chunk(&self, offset: u64, bytes: &[u8]) -> anyhow::Result<()> {
+        Ok(self.download.borrow_mut().write_chunk(offset, bytes)?)
+    }
+
+    fn verify_download(&self) -> Result<(), String> {
+        match std::fs::read(self.directory.get_download_path()).unwrap()[200..] == self.expected_file[200..] {
+            true => Ok(()),
+            false => Err("the tables differ".to_owned()),
+        }
     }
 
     fn publish_download(&self, sidecar: SnapshotSidecar) -> Result<(), StorageError> {
@@ -136,16 +138,17 @@ fn download_onto_chain(
     let download = DownloadFile::new(&directory).into();
     let result = peers.run_task(async |fetcher| {
         let offers = collect_offers(fetcher, &list_ids(behaviors.len())).await;
+        let target = &Directory { directory: &directory, download, expected_file: &file, obstacle };
         let mut download = SnapshotDownload {
             fetcher,
-            target: &Directory { directory: &directory, download, expected_file: &file, obstacle },
+            target,
             chain: local_chain,
             members: &Members::new(chain.committee.clone().into(), OWN_ID, &[]),
             sets: &chain.build_sets(),
             protocol: &Protocol::new(&chain.genesis),
             is_still_needed: &|_| obstacle != Some(Obstacle::FasterReplay),
         };
-        download.install_snapshot(offers, MIN_BYTES_PER_SECOND[0]).await
+        download.install_snapshot(target, offers, MIN_BYTES_PER_SECOND[0]).await
     });
     drop(peers);
     let is_published = result.is_ok();

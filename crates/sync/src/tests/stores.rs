@@ -33,34 +33,49 @@ pub(super) struct Node {
 impl Node {
     /// Starts from the newest snapshot.
     pub fn start(disk: &SimulatedFileSystem, chain: &Chain, trusted_results: &[(u64, Hash)]) -> Result<Self> {
-        let directory = DataDirectory::open(&disk.get_root().join("data"), chain.committee.get_chain_id())?;
-        let loaded =
-            directory.load_newest_snapshot(u64::MAX, ModelAuditor::accept_manifest, Snapshot::read)?;
-        let (snapshot, stored) = match loaded {
-            Some((snapshot, stored)) => (snapshot, Some(stored)),
-            None => {
-                let snapshot =
-                    Snapshot { header: SnapshotHeader::from_genesis(&chain.genesis), tables: build_tables() };
-                ModelAuditor::import_snapshot(&directory, &snapshot, None).map(|()| (snapshot, None))?
-            }
-        };
-        let (height, actual) = (snapshot.header.height, snapshot.header.get_result().compute_hash());
-        assert_eq!(Some(actual), chain.find_result_hash(height), "a snapshot of another chain was installed");
-        let log = BlockLog::open(&directory, height)?.0;
-        let config = StoreConfig {
+        let node = Self::start_with_states(disk, chain, (&build_tables(), &STATES), Self::build_config())?;
+        node.stepped.store.hide_unlinked_blocks(trusted_results.to_vec()).map(|()| node)
+    }
+
+    pub fn build_config() -> StoreConfig {
+        StoreConfig {
             snapshot_interval_blocks: LAST_HEIGHT - 10,
-            auditor: Some(Arc::new(ModelAuditor::new(STATES.clone(), height))),
             snapshot_period_slots: 1,
             ancestor_slot_span: 2 * LAST_HEIGHT,
             empty_confirmation_interval: 1,
             scrub_bytes_per_second: u64::MAX,
             scrub_interval: Duration::ZERO,
             ..StoreConfig::default()
+        }
+    }
+
+    pub fn start_with_states(
+        disk: &SimulatedFileSystem,
+        chain: &Chain,
+        (genesis_tables, states): (&StateTables, &Arc<ModelStates>),
+        config: StoreConfig,
+    ) -> Result<Self> {
+        let directory = DataDirectory::open(&disk.get_root().join("data"), chain.committee.get_chain_id())?;
+        let loaded =
+            directory.load_newest_snapshot(u64::MAX, ModelAuditor::accept_manifest, Snapshot::read)?;
+        let (snapshot, stored) = match loaded {
+            Some((snapshot, stored)) => (snapshot, Some(stored)),
+            None => {
+                let snapshot = Snapshot {
+                    header: SnapshotHeader::from_genesis(&chain.genesis),
+                    tables: genesis_tables.clone(),
+                };
+                ModelAuditor::import_snapshot(&directory, &snapshot, None).map(|()| (snapshot, None))?
+            }
         };
+        let (height, actual) = (snapshot.header.height, snapshot.header.get_result().compute_hash());
+        assert_eq!(Some(actual), chain.find_result_hash(height), "a snapshot of another chain was installed");
+        let log = BlockLog::open(&directory, height)?.0;
+        let config =
+            StoreConfig { auditor: Some(Arc::new(ModelAuditor::new(states.clone(), height))), ..config };
         let hooks = StoreHooks { verify_snapshot: Box::new(|_| Ok(())), handle_event: Box::new(drop) };
         let sidecar = stored.as_ref().map(|stored| &stored.sidecar);
         let stepped = SteppedStore::open(&directory, log.get_reader(), snapshot, sidecar, config, hooks)?;
-        stepped.store.hide_unlinked_blocks(trusted_results.to_vec())?;
         Ok(Self { stepped, directory, _log: log })
     }
 
@@ -191,7 +206,9 @@ fn simulate_node(chain: &Chain, servers: &mut [SyncServer<'_>], seed: u64) {
 
 #[test]
 fn an_empty_store_reaches_the_confirmed_chain_despite_crashes_damage_and_a_peer_with_another_chain() {
-    let chains = [Chain::with_height(LAST_HEIGHT), Chain::with_fork(LAST_HEIGHT, 100)];
+    let state_hash = mesa_ledger::compute_state_hash(&build_tables());
+    let chains =
+        [u64::MAX, 100].map(|fork_height| Chain::with_states(LAST_HEIGHT, fork_height, |_| state_hash));
     let disks = [0, 1].map(SimulatedFileSystem::new);
     let nodes = [0, 1].map(|index| {
         let node = Node::start(&disks[index], &chains[index], &[]).unwrap();

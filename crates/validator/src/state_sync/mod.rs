@@ -1,6 +1,7 @@
 //! Connects the sync engine to the network and the disk, and serves its requests to other validators.
 //! `docs/storage.md` describes the protocol.
 
+mod empty_node;
 mod queues;
 
 use std::sync::Arc;
@@ -15,11 +16,12 @@ use mesa_node::RestartRequired;
 use mesa_storage::{ChainStore, DataDirectory};
 use mesa_sync::protocol::{Reply, Request, SyncMessage};
 use mesa_sync::{
-    HostStatus, LocalChain, Output, ReplayFilter, StoreHost, SyncConfig, SyncEngine, SyncNode, SyncServer,
-    TrustedResult,
+    ChainConflict, HostStatus, LocalChain, Output, ReplayFilter, StoreHost, SyncConfig, SyncEngine, SyncNode,
+    SyncServer, TrustedResult,
 };
 use mesa_types::{Hash, ValidatorId};
 
+pub(crate) use self::empty_node::download_state;
 use self::queues::{EngineInputs, PeerReceiver};
 pub(crate) use self::queues::{SyncHandle, SyncQueues};
 use crate::health::Health;
@@ -93,24 +95,8 @@ impl StateSync {
             replay_filter: self.replay_filter.clone(),
             seed: rand::random(),
         };
-        let (mut engine, start_time) = (SyncEngine::new(config, &host), Instant::now());
-        let (mut first_stored_height, mut range_check_time) = (0, start_time);
-        while let Some(input) = inputs.receive_input(start_time + engine.get_next_deadline()) {
-            engine.handle_input(start_time.elapsed(), input);
-            while let Some(output) = engine.poll_output() {
-                match output {
-                    Output::Request(peer, request) => {
-                        self.network.send_frame(peer, Channel::Sync, SyncMessage::Request(request).encode())
-                    }
-                    Output::Halt(conflict) => {
-                        self.inbox.post_local(Input::Halt { description: conflict.to_string() })
-                    }
-                    Output::ReadClock => engine.handle_input(start_time.elapsed(), mesa_sync::Input::Tick),
-                    Output::Finished(height) => {
-                        return Err(RestartRequired::Snapshot { height: height? }.into());
-                    }
-                }
-            }
+        let (mut first_stored_height, mut range_check_time) = (0, Instant::now());
+        let report_stored_range = || {
             if Instant::now() >= range_check_time {
                 range_check_time = Instant::now() + STORED_RANGE_INTERVAL;
                 let height = self.store.get_first_proposal_height();
@@ -118,9 +104,43 @@ impl StateSync {
                     self.inbox.post_local(Input::StoredRangeChanged { first_stored_height });
                 }
             }
-        }
-        Ok(())
+        };
+        let halt = |conflict: ChainConflict| {
+            self.inbox.post_local(Input::Halt { description: conflict.to_string() })
+        };
+        drive_engine(SyncEngine::new(config, &host), inputs, &self.network, halt, report_stored_range)
     }
+}
+
+/// Runs `engine`, and calls `handle_step` after each input. Fails with [`RestartRequired`] once the engine has ended.
+fn drive_engine(
+    mut engine: SyncEngine<'_>,
+    inputs: EngineInputs,
+    network: &NetworkHandle,
+    handle_conflict: impl Fn(ChainConflict),
+    mut handle_step: impl FnMut(),
+) -> anyhow::Result<()> {
+    let start_time = Instant::now();
+    while let Some(input) = inputs.receive_input(start_time + engine.get_next_deadline()) {
+        engine.handle_input(start_time.elapsed(), input);
+        while let Some(output) = engine.poll_output() {
+            match output {
+                Output::Request(peer, request) => {
+                    network.send_frame(peer, Channel::Sync, SyncMessage::Request(request).encode())
+                }
+                Output::Halt(conflict) => handle_conflict(conflict),
+                Output::ReadClock => engine.handle_input(start_time.elapsed(), mesa_sync::Input::Tick),
+                Output::Finished(height) => return Err(RestartRequired::Snapshot { height: height? }.into()),
+            }
+        }
+        handle_step();
+    }
+    Ok(())
+}
+
+fn list_connected_peers(sets: &SetHistory, network: &NetworkHandle) -> Vec<ValidatorId> {
+    let ids = (0..sets.get_latest().get_validator_count() as u16).map(ValidatorId);
+    ids.filter(|peer| network.is_connected(*peer)).collect()
 }
 
 impl SyncNode for StateSync {
@@ -135,8 +155,7 @@ impl SyncNode for StateSync {
     }
 
     fn list_peers(&self) -> Vec<ValidatorId> {
-        let ids = (0..self.sets.get_latest().get_validator_count() as u16).map(ValidatorId);
-        ids.filter(|peer| self.network.is_connected(*peer)).collect()
+        list_connected_peers(&self.sets, &self.network)
     }
 
     fn is_catching_up(&self) -> bool {

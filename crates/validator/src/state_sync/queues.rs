@@ -102,8 +102,13 @@ impl SyncHandle {
 
     /// Queues a frame from the Sync channel.
     pub fn handle_frame(&self, from: ValidatorId, frame: &[u8]) {
+        self.queue_reply(from, frame, |request| self.requests.post_message(from, request));
+    }
+
+    /// Queues such a frame if it is a reply, and passes a request to `handle_request`.
+    pub(super) fn queue_reply(&self, from: ValidatorId, frame: &[u8], handle_request: impl FnOnce(Request)) {
         match SyncMessage::decode(&frame[..frame.len().min(MAX_FRAME_BYTES)]) {
-            Ok(SyncMessage::Request(request)) => self.requests.post_message(from, request),
+            Ok(SyncMessage::Request(request)) => handle_request(request),
             Ok(SyncMessage::Reply(reply)) => self.replies.post_message(from, reply),
             Err(error) => tracing::debug!(%from, %error, "sync frame discarded"),
         }

@@ -1,10 +1,10 @@
-//! A validator whose blocks are on a second volume, and which has deleted `genesis.snapshot`.
+//! Nodes without `genesis.snapshot`, and one whose blocks are on a second volume.
 
 use std::fs;
 
 use mesa_client::Connection;
 use mesa_client::api::methods::{GetGenesisBalance, GetTransaction};
-use mesa_client::api::{ErrorCode, ReadOptions};
+use mesa_client::api::{ErrorCode, ReadOptions, Status};
 use mesa_testnet::{LocalCluster, TestNetwork};
 use mesa_types::AccountId;
 use mesa_validator::Config;
@@ -60,4 +60,22 @@ fn validator_runs_on_two_volumes_without_the_genesis_file_and_survives_the_loss_
     network.cluster.wait_until_status(3, |_| network.runtime.block_on(find_payment()).is_some()).unwrap();
     network.assert_votes(3);
     assert!(block_path.join("log").read_dir().unwrap().next().is_some());
+}
+
+#[test]
+fn an_empty_validator_and_a_new_gateway_start_without_the_genesis_file() {
+    let mut network = PaymentCluster::start(build_tuning());
+    network.confirm_payments(0);
+    network.cluster.wipe_validator(3).unwrap();
+    fs::remove_file(network.cluster.get_directory().get_snapshot_path()).unwrap();
+    network.wait_for_blocks(0, 100);
+    network.cluster.add_gateway(None).unwrap();
+    network.cluster.start_stopped().unwrap();
+    network.wait_for_log_line(3, "downloads a state from its peers");
+    let height = network.get_last_payment_height();
+    let is_complete = |status: &Status| status.finalized_height >= height && !status.is_repairing;
+    network.cluster.wait_until_gateway_status(0, is_complete).unwrap();
+    network.assert_serves_payments(&network.cluster.get_gateways()[0].get_rpc_address());
+    network.cluster.wait_until_status(3, is_complete).unwrap();
+    network.assert_votes(3);
 }
