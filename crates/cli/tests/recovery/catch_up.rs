@@ -68,7 +68,8 @@ fn start_with_pruning_peers() -> PaymentCluster {
         LocalCluster::create(PROGRAM, TestNetwork { tuning, ..TestNetwork::new_local(VALIDATOR_COUNT) });
     let cluster = cluster.unwrap();
     // Validator 3 neither prunes nor writes a snapshot, so only its log is durable.
-    let tuning = Tuning { core_count: Some(1), ..Tuning::default() };
+    let rpc = cluster.get_config(3).tuning.rpc.clone();
+    let tuning = Tuning { core_count: Some(1), rpc, ..Tuning::default() };
     Config { tuning, ..cluster.get_config(3).clone() }
         .save(&cluster.get_directory().get_config_path(3))
         .unwrap();
