@@ -36,7 +36,9 @@ class Hosts:
             if not fields:
                 continue
             if len(fields) != 3 or fields[2] not in ROLES:
-                raise BenchmarkError(f"{path}, line {number} is {line!r}, expected HOST SITE ROLE with a role in {ROLES}")
+                raise BenchmarkError(
+                    f"{path}, line {number} is {line!r}, expected HOST SITE ROLE with a role in {ROLES}"
+                )
             for name in expand_range(fields[0]):
                 if any(host.name == name for host in self.all):
                     raise BenchmarkError(f"{path}, line {number} repeats the host {name}")

@@ -3,6 +3,7 @@
 import gzip
 import http.client
 import json
+import re
 import shutil
 import signal
 import subprocess
@@ -51,6 +52,8 @@ class HostRun:
         self.directory: Path = arguments.directory.resolve()
         self.chain_directory = self.directory / "chain"
         self.results_directory = self.directory / "results"
+        # It is alone in its directory, which the checker serves.
+        self.outcomes_path = self.directory / "replay/outcomes"
         self.node = self.get_daemon("node")
         # Validators come first, so that their indexes are those of the chain.
         self.identities = self.hosts.select_hosts(*ROLES)
@@ -87,12 +90,17 @@ class HostRun:
 
     def prepare_files(self) -> None:
         arguments = self.arguments
+        if (self.directory / "settings.json").exists():
+            raise BenchmarkError(f"{self.directory} is already prepared, expected a new directory")
+        # An earlier attempt may have failed halfway.
+        for directory in (self.identity_directory, self.chain_directory):
+            shutil.rmtree(directory, ignore_errors=True)
         # A test network of all hosts, which never runs, supplies each one's key and a certificate for its name.
         self.write_genesis(self.identity_directory, self.identities, f"--host-index={self.identity_index}")
         validators = self.hosts.select_hosts("validator")
         members = json.loads((self.identity_directory / "genesis.json").read_text())["validators"]
         tuning = [
-            "rpc.access=" + json.dumps("private"),
+            "rpc.access=private",
             "rpc.participant_keys=" + json.dumps([member["key"] for member in members[len(validators) :]]),
             f"history_retention_blocks={HISTORY_RETENTION_BLOCKS}",
             "prunes_without_archive=true",
@@ -107,6 +115,7 @@ class HostRun:
             options += ["--public-only"]
         if self.host.role != "load":
             self.write_genesis(self.chain_directory, validators, *options)
+        self.outcomes_path.parent.mkdir(exist_ok=True)
         mesa_path = Path(shutil.which(arguments.mesa) or arguments.mesa).resolve()
         settings = {"mesa": str(mesa_path), "base_port": arguments.base_port, "state_options": state_options}
         write_json(self.directory / "settings.json", settings)
@@ -126,7 +135,8 @@ class HostRun:
             "tls.upstream_ca_file": "../identities/tls/ca.pem",
         }
         lines = [f"{key} = {json.dumps(value)}" for key, value in values.items()]
-        lines += [f"tuning.{setting}" for setting in tuning]
+        # As in `mesa genesis --tuning`, a word needs no quotes.
+        lines += ["tuning." + re.sub(r"=(?!true$|false$)([a-z][\w-]*)$", r'="\1"', setting) for setting in tuning]
         (self.chain_directory / "gateway.toml").write_text("\n".join(lines) + "\n")
 
     def is_serving(self, host_name: str) -> bool:
@@ -149,7 +159,7 @@ class HostRun:
                 f"--rpc={','.join(self.format_urls(nodes))}",
                 f"--genesis-snapshot={self.chain_directory}/genesis.snapshot",
                 f"--follow-until={2**32 - 1}",
-                f"--outcomes={self.directory}/outcomes",
+                f"--outcomes={self.outcomes_path}",
             )
         else:
             return False
@@ -158,9 +168,12 @@ class HostRun:
         def is_ready() -> bool:
             if self.node.find_process_id() is None:
                 raise BenchmarkError(f"the {self.host.role} has exited:\n{self.node.read_log_tail(2_000)}")
-            if self.host.role == "checker":
-                return "replayed" in self.node.read_log_tail(2_000)
-            return self.is_serving("127.0.0.1")
+            if self.host.role != "checker":
+                return self.is_serving("127.0.0.1")
+            if has_loaded_state := "replayed" in self.node.read_log_tail(2_000):
+                # The outcomes of a long load need its space.
+                (self.chain_directory / "genesis.snapshot").unlink(missing_ok=True)
+            return has_loaded_state
 
         return wait_until(is_ready, deadline - time.monotonic())
 
@@ -170,7 +183,9 @@ class HostRun:
         if self.host.role == "load":
             write_json(result_path, self.send_load())
         elif (process_id := self.node.find_process_id()) is not None:
-            start_time, end_time = (arguments.start_at + time_s for time_s in (arguments.warmup_seconds, arguments.seconds))
+            start_time, end_time = (
+                arguments.start_at + time_s for time_s in (arguments.warmup_seconds, arguments.seconds)
+            )
             write_json(result_path, sample_process(process_id, start_time, end_time))
 
     def send_load(self) -> dict[str, Any]:
@@ -189,7 +204,10 @@ class HostRun:
             f"--rpc={','.join(self.format_urls(targets))}",
             *(f"--monitoring={host.name}:{self.get_monitoring_port()}" for host in monitored_hosts),
             *self.read_settings()["state_options"],
-            *(f"--{name.replace('_', '-')}={getattr(arguments, name)}" for name in ("start_at", "seconds", "warmup_seconds")),
+            *(
+                f"--{name.replace('_', '-')}={getattr(arguments, name)}"
+                for name in ("start_at", "seconds", "warmup_seconds")
+            ),
             f"--shard={shard_index}/{len(load_hosts)}",
             "--check=skip",
             f"--history={history_path}",
@@ -212,23 +230,20 @@ class HostRun:
         if self.host == checker:
             self.node.send_signal(signal.SIGUSR1)
             wait_until(lambda: self.node.find_process_id() is None, OUTCOMES_TIMEOUT_S)
-            served_directory = self.directory / "served"
-            served_directory.mkdir(exist_ok=True)
-            (self.directory / "outcomes").rename(served_directory / "outcomes")
-            server_command = [sys.executable, "-m", "http.server", "--directory", served_directory, port]
+            server_command = [sys.executable, "-m", "http.server", "--directory", self.outcomes_path.parent, port]
             self.get_daemon("outcomes-server").start_process(server_command)
             self.save_check(self.node.output_path.read_bytes())
         elif self.host.role == "load":
             if not wait_until(lambda: self.download_outcomes(checker, port), OUTCOMES_TIMEOUT_S):
                 raise BenchmarkError(f"{checker.name} served no outcomes within {OUTCOMES_TIMEOUT_S} s")
             histories = (f"--history={path}" for path in sorted(self.directory.glob("history-*.jsonl")))
-            command = self.build_client_command("bench-check", f"--outcomes={self.directory}/outcomes", *histories)
+            command = self.build_client_command("bench-check", f"--outcomes={self.outcomes_path}", *histories)
             self.save_check(subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout)
 
     def download_outcomes(self, checker: Host, port: int) -> bool:
         response = request_path(checker.name, port, "/outcomes")
         if response is not None:
-            with response, (self.directory / "outcomes").open("wb") as file:
+            with response, self.outcomes_path.open("wb") as file:
                 shutil.copyfileobj(response, file)
         return response is not None
 

@@ -34,7 +34,9 @@ class Daemon:
     """A process group whose id, output and log are in the files `name`.pid, .out and .log of `directory`."""
 
     def __init__(self, directory: Path, name: str) -> None:
-        self.id_path, self.output_path, self.log_path = (directory / f"{name}.{suffix}" for suffix in ("pid", "out", "log"))
+        self.id_path, self.output_path, self.log_path = (
+            directory / f"{name}.{suffix}" for suffix in ("pid", "out", "log")
+        )
 
     def find_process_id(self) -> int | None:
         if not self.id_path.exists():

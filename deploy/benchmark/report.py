@@ -45,7 +45,9 @@ def compute_distance_limits(sites_path: Path, validators: list[Host]) -> list[fl
     sites = [names.index(host.site) for host in validators]
 
     def compute_quorum_times(send_times: list[float]) -> list[float]:
-        arrivals = ([start + round_trips[source][target] / 2 for source, start in zip(sites, send_times)] for target in sites)
+        arrivals = (
+            [start + round_trips[source][target] / 2 for source, start in zip(sites, send_times)] for target in sites
+        )
         return [sorted(times)[2 * len(sites) // 3] for times in arrivals]
 
     limits = [0.0] * len(sites)
@@ -78,7 +80,9 @@ class Load:
         self.machines = {host: sample for host, sample in results.items() if host.role != "load" and sample}
         self.report = merge_reports(mesa, self.shards.values())
         self.breakdown = self.report["breakdown"] or {"all": None, "slowest": None, "by_validator": {}}
-        self.validators = {address.rpartition(":")[0]: value for address, value in self.breakdown["by_validator"].items()}
+        self.validators = {
+            address.rpartition(":")[0]: value for address, value in self.breakdown["by_validator"].items()
+        }
 
     def list_stage_times(self, stage: str) -> dict[str, float]:
         stages = {name: validator["block_stage_ms"] for name, validator in self.validators.items()}
@@ -93,7 +97,10 @@ class Load:
     def compute_thread_cores(self, field: str, prefix: str) -> float:
         """Returns the median validator's sum of `field` over the threads whose names start with `prefix`."""
         percents = (validator[field].items() for validator in self.validators.values())
-        return statistics.median(sum(value for name, value in items if name.startswith(prefix)) for items in percents) / 100
+        return (
+            statistics.median(sum(value for name, value in items if name.startswith(prefix)) for items in percents)
+            / 100
+        )
 
     def format_shard_range(self, get_value: Callable[[Json], float]) -> str:
         return format_range(map(get_value, self.shards.values()))
@@ -119,7 +126,9 @@ class Load:
 
     def format_share(self, index: int) -> str:
         """Divides the time until 90% have confirmed at the median validator's execution, vote and confirmation."""
-        medians = [self.compute_stage_quantiles(stage)[0] for stage in ("until_executed", "until_vote", "until_confirmed")]
+        medians = [
+            self.compute_stage_quantiles(stage)[0] for stage in ("until_executed", "until_vote", "until_confirmed")
+        ]
         end_ms = self.compute_stage_quantiles("until_confirmed")[1]
         times = [0, *(min(end_ms, max(medians[: count + 1])) for count in range(3)), end_ms]
         return f"{(times[index + 1] - times[index]) / end_ms:.0%}"
@@ -138,10 +147,14 @@ class Load:
     def format_busiest_threads(self) -> str:
         names = {name for validator in self.validators.values() for name in validator["thread_run_percent"]}
         percents = {
-            name: statistics.median(validator["thread_run_percent"].get(name, 0) for validator in self.validators.values())
+            name: statistics.median(
+                validator["thread_run_percent"].get(name, 0) for validator in self.validators.values()
+            )
             for name in names
         }
-        return ", ".join(f"`{name}` {percents[name] / 100:.2f}" for name in sorted(names, key=lambda name: -percents[name])[:5])
+        return ", ".join(
+            f"`{name}` {percents[name] / 100:.2f}" for name in sorted(names, key=lambda name: -percents[name])[:5]
+        )
 
     def format_machines(self, role: str) -> str:
         stolen, memory = (self.list_samples(role, field).values() for field in ("stolen_cores", "peak_memory_gib"))
@@ -155,10 +168,18 @@ ROWS: dict[str, Callable[[Load], str]] = {
     ),
     "p50": lambda load: load.format_shard_range(lambda report: report["confirm_ms"]["p50"]),
     "p99": lambda load: load.format_shard_range(lambda report: report["confirm_ms"]["p99"]),
-    "p99 of payments": lambda load: load.format_shard_range(lambda report: report["by_class"]["payment"]["confirm_ms"]["p99"]),
-    "p99 of markets": lambda load: load.format_shard_range(lambda report: report["by_class"]["market"]["confirm_ms"]["p99"]),
-    "p99 of unaffected wallets": lambda load: load.format_shard_range(lambda report: report["unaffected"]["confirm_ms"]["p99"]),
-    "p99 of light clients": lambda load: load.format_shard_range(lambda report: report["light_clients"]["confirm_ms"]["p99"]),
+    "p99 of payments": lambda load: load.format_shard_range(
+        lambda report: report["by_class"]["payment"]["confirm_ms"]["p99"]
+    ),
+    "p99 of markets": lambda load: load.format_shard_range(
+        lambda report: report["by_class"]["market"]["confirm_ms"]["p99"]
+    ),
+    "p99 of unaffected wallets": lambda load: load.format_shard_range(
+        lambda report: report["unaffected"]["confirm_ms"]["p99"]
+    ),
+    "p99 of light clients": lambda load: load.format_shard_range(
+        lambda report: report["light_clients"]["confirm_ms"]["p99"]
+    ),
     "p99 of refusals": lambda load: format_number(load.report["refusal_ms"]["p99"]),
     "p99 of finality": lambda load: load.format_shard_range(lambda report: report["finalize_ms"]["p99"]),
     "p99 of finalized reads": lambda load: load.format_shard_range(lambda report: report["reads"]["latency_ms"]["p99"]),
@@ -197,7 +218,9 @@ ROWS: dict[str, Callable[[Load], str]] = {
     "Validators: median stolen cores / most / peak GiB": lambda load: load.format_machines("validator"),
     "Gateways: the same": lambda load: load.format_machines("gateway"),
     "A gateway's cores running": lambda load: format_range(load.list_samples("gateway", "busy_cores").values()),
-    "Load hosts: stolen cores": lambda load: load.format_shard_range(lambda report: report["generators"][0]["stolen_cores"]),
+    "Load hosts: stolen cores": lambda load: load.format_shard_range(
+        lambda report: report["generators"][0]["stolen_cores"]
+    ),
     "Their lateness at p99": lambda load: load.format_shard_range(lambda report: report["scheduling_lag_ms"]["p99"]),
 }
 
@@ -219,7 +242,10 @@ def print_table(header: list[str], rows: Iterable[list[str]]) -> None:
 def print_load_hosts(load: Load) -> None:
     rows = []
     for host, report in load.shards.items():
-        latencies = [report["confirm_ms"]["p50"], *(group["confirm_ms"]["p99"] for group in report["by_class"].values())]
+        latencies = [
+            report["confirm_ms"]["p50"],
+            *(group["confirm_ms"]["p99"] for group in report["by_class"].values()),
+        ]
         values = [*latencies, report["worst_second_p99_ms"], report["scheduling_lag_ms"]["p99"]]
         values.append(report["generators"][0]["stolen_cores"])
         rows.append([host.name, host.site, *map(format_number, values), f"{report['refused'] + report['timed_out']:,}"])
@@ -230,7 +256,9 @@ def print_load_hosts(load: Load) -> None:
 def read_results(directory: Path, hosts: Hosts, name: str) -> dict[Host, Json]:
     """Finds the file `name` of each host at any depth below `directory`."""
     paths = {path.parent.name: path for path in directory.rglob(f"{name}.json.gz")}
-    return {host: json.loads(gzip.decompress(paths[host.name].read_bytes())) for host in hosts.all if host.name in paths}
+    return {
+        host: json.loads(gzip.decompress(paths[host.name].read_bytes())) for host in hosts.all if host.name in paths
+    }
 
 
 def list_problems(hosts: Hosts, loads: list[Load], checks: dict[Host, Json]) -> list[str]:
@@ -249,13 +277,17 @@ def list_problems(hosts: Hosts, loads: list[Load], checks: dict[Host, Json]) -> 
 
 def print_report(arguments: Namespace) -> None:
     hosts, directory = Hosts(arguments.hosts), arguments.output_directory
-    names = sorted({path.name.removeprefix("load-").removesuffix(".json.gz") for path in directory.rglob("load-*.json.gz")})
+    names = sorted(
+        {path.name.removeprefix("load-").removesuffix(".json.gz") for path in directory.rglob("load-*.json.gz")}
+    )
     if not names:
         raise BenchmarkError(f"{directory} has 0 results of a load, expected at least 1")
     loads = [Load(name, read_results(directory, hosts, f"load-{name}"), arguments.mesa) for name in names]
     for load in loads:
         print(f"- {load.name}: {load.report['workload']}.")
-    print("\nTimes are in ms, and a range spans the load hosts. The rows by validator use each one's mean over the load.")
+    print(
+        "\nTimes are in ms, and a range spans the load hosts. The rows by validator use each one's mean over the load."
+    )
     rows = [[label, *(format_cell(format_row, load) for load in loads)] for label, format_row in ROWS.items()]
     if arguments.sites is not None:
         limits = format_range(compute_distance_limits(arguments.sites, hosts.select_hosts("validator")))
