@@ -10,7 +10,9 @@ Every figure here is from a 32-core machine that other builds and tests kept at 
 Counts and CPU times are usable; latencies are not. **The target of under 2 ms of scheduling lag was not shown on
 this machine.** The median lag was 0.5 to 0.9 ms in most runs, and the p99 2.4 ms at best and typically 3 to 13 ms.
 
-## Design
+## The first design
+
+[Signing while sending](#signing-while-sending) has replaced its signing and its retries.
 
 - **Sign first.** Signing 3M transactions took 5.9 s. The price is memory: an estimated 300 bytes per
   transaction, so a 30-minute run at 50,000 tx/s needs about 27 GB. Signing during the run was not built, because
@@ -89,3 +91,38 @@ run with earlier snapshots and half the CPU idle refuted the simple form of that
 27 to 35 ms through all four, with a lag p99 of 2.4 ms. The stall did not recur, and **its cause is unknown**. The
 generator itself lagged by up to 1 s, which suggests a stall of the whole machine, but no system counters were
 recorded. In the last two runs, the worst seconds were those in which other work left the machine no idle time.
+
+## Signing while sending
+
+Thirty minutes at 300,000 tx/s would have needed 160 GB of signed transactions, and under overload the retries were a load of their own.
+
+| Option | Why not, or what it costs |
+| --- | --- |
+| Sign in the sender, at the scheduled time, and give a refused nonce to the wallet's next operation | Not built. A cold wallet costs a key derivation and a signature, about 30 µs. One thread would then limit `one-sender`, and every burst would count its signing as latency |
+| Sign ahead, and sign again after a refusal | Not built. One refusal shifts all later nonces of its wallet, so the senders would sign most of the traffic exactly when the network is overloaded |
+| **Sign ahead within a memory bound, and separate arrivals from transactions** | Chosen. Each arrival sends its wallet's lowest nonce that is not in flight, so nothing is signed twice, and the offered load is the schedule. Each refusal leaves one signed transaction in memory until the run ends, and a sender stops the run at 16M of them |
+
+A run that fits the bound of 1 GiB still signs nothing during the measurement, which matters when validators share the machine.
+
+The other tables became streams: a submission is measured and dropped after 2 s, or after the timeout if it has not ended. The history, the clients' outcomes and the replayed outcomes go to files. Notifications are matched after two timeouts. Each second keeps sparse histograms instead of dense ones. Shards take wallet ids modulo their count instead of a hash, so that a shard's nonces are a dense array of 4 bytes per wallet: 80 MB for a tenth of 200M.
+
+`mesa bench --local 1 --tls --workload national --wallets 5000000 --accounts 10000000 --rate 20000 --seconds 180 --sign-ahead-mib 64 --clients 8 --subscriptions 1000 --history FILE`, one run of a development build at a load average of about 150: the generator held 585 to 611 MB from second 15 to the end, and used 0.64 cores, or 32 µs per transaction. The check compared all 3.6M outcomes. **No run has lasted 30 minutes or had 200M wallets.**
+
+### What the new rule for refusals gains, and what it does not
+
+Two validators of 0.5.0 with `core_count=2` and `mempool_capacity=8192` got a trace of 5,000 tx/s, with 350,000 from second 2 to 5. It has 1,079,000 transactions, and the timeout was 5 s. The two generators ran alternately, at a load average of 50 to 100.
+
+| | Refusal replies | Confirmed | Timed out | Misses among the 5,000 of the fourth second afterwards |
+| --- | --- | --- | --- | --- |
+| Retries | 1,216k, 1,199k, 961k | 658k, 746k, 965k | 20k, 11k, 0 | 1,604, 645, 0 |
+| A refusal is a miss | 299k, 368k, 189k | 665k, 627k, 547k | 130k, 104k, 349k | 976, 1,095, 1,288 |
+
+The validators refuse a quarter as often, because nothing is offered twice. **But the recovery is no faster, and more transactions time out.** We think that this is because a validator of 0.5.0 admits the successors of a refused nonce. They then wait until the busy wallet's arrivals and the gap fills have replaced thousands of lower nonces, which the old generator resent at up to 1.6M a second. Validators now refuse those successors too. Whether that removes the effect is not measured: the one attempt ran at a load average of 366, with the generator 1.8 s late.
+
+Two biases remain. An arrival may carry an older transaction of its wallet, and counts in that one's class. And a gateway's `overloaded` may hide an execution, so the arrival that repeats the transaction is answered at once. It follows a miss, so it cannot improve a p99 that has over 1% of those.
+
+Fault runs keep the retries, within a budget, because their question is whether any transaction is lost.
+
+### Payment ids
+
+`national` sends none yet. An id needs a position in its wallet's payment log that is not evicted, and a position's chain value depends on block times. So the generator must reserve the 1,000 logs before the load, read their ends during it, and sign an institution's payments no further ahead than its log retains.
