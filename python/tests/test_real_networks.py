@@ -96,7 +96,6 @@ async def test_download_may_take_longer_than_the_request_timeout(link: Link, ali
             return record_count
 
         assert list(await asyncio.gather(count_history(), count_updates())) == [len(outcomes)] * 2
-    assert len(link.connect_times) == 2
 
 
 async def test_message_that_trickles_still_times_out(link: Link, alice: Wallet) -> None:

@@ -25,7 +25,7 @@ interface ClusterInfo {
   chain_id: string;
   addresses: [operator: string, alice: string, bob: string, carol: string];
   validators: [{ rpc: string; monitoring: string }];
-  gateways: [{ rpc: string; pid: number }, { rpc: string; pid: number }];
+  gateways: [{ rpc: string; pid: number; monitoring: string }, { rpc: string; pid: number }];
 }
 
 export type Cluster = Awaited<ReturnType<typeof startCluster>>;
@@ -95,6 +95,7 @@ export async function startCluster(context: TestContext, ...tuning: string[]) {
     chainId,
     urls,
     validatorUrl: validators[0].rpc,
+    gatewayPageUrl: gateways[0].monitoring,
     statusPageUrl: validators[0].monitoring,
     addresses: { alice: addresses[1], bob: addresses[2], carol: addresses[3] },
     getKeyPath,

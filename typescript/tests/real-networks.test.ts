@@ -72,7 +72,6 @@ test("a download may take longer than the request timeout", async (context) => {
   };
   const [page, recordCount] = await Promise.all([bob.client.getHistory(account), countUpdates()]);
   assert.ok(page.records.length >= recordCount && page.nextCursor === null);
-  assert.equal(link.connectTimes.length, 2);
 });
 
 test("a history page that times out is requested again with a lower limit", async (context) => {

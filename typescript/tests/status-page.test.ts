@@ -229,6 +229,7 @@ async function openStatusPage(context: TestContext) {
   }
 
   return {
+    gatewayPageUrl: cluster.gatewayPageUrl,
     approveChange,
     page,
     result,
@@ -243,6 +244,7 @@ async function openStatusPage(context: TestContext) {
 
 test("the status page shows each instruction as its receipt and the statements do", async (context) => {
   const {
+    gatewayPageUrl,
     approveChange,
     page,
     result,
@@ -642,4 +644,11 @@ test("the status page shows each instruction as its receipt and the statements d
 
   assert.deepEqual(sentTags, new Set(TESTED_TAGS));
   await context.test("histories", checkStatements);
+  await context.test("a gateway's page", async () => {
+    await page.goto(gatewayPageUrl);
+    await page.locator("h1:has-text('gateway') + #state:text-is('ready')").waitFor();
+    assert.deepEqual(await page.locator("h2").allTextContents(), ["Lookup"]);
+    await runLookup("reference", "ROW-201");
+    assert.deepEqual(await readLines(), [["1", "2", "202.00 EUR", "applied", "ROW-201"]]);
+  });
 });

@@ -3,12 +3,17 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use axum::extract::State;
+use axum::routing::get;
+use axum::{Json, Router};
 use mesa_api::{Condition, DiskStatus, NodeState};
-use mesa_node::monitoring::{MetricSources, MonitoredNode, Scrape, build_condition};
-use mesa_rpc::RpcServer;
+use mesa_node::monitoring::{MetricSources, MonitoredNode, Scrape, build_condition, build_page_routes};
+use mesa_rpc::{Node, RpcServer};
 use mesa_storage::{DataDirectory, ReadLevel};
+use mesa_types::Genesis;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use serde_json::{Value, json};
 
 use crate::node::GatewayNode;
 
@@ -30,14 +35,34 @@ impl Default for BlockMetrics {
 pub(crate) struct GatewayMonitor {
     node: Arc<GatewayNode>,
     sources: MetricSources,
+    genesis: Genesis,
 }
 
 impl GatewayMonitor {
-    pub fn new(node: Arc<GatewayNode>, server: RpcServer, directory: DataDirectory) -> Self {
+    pub fn new(
+        node: Arc<GatewayNode>,
+        server: RpcServer,
+        directory: DataDirectory,
+        genesis: Genesis,
+    ) -> Self {
         let sources =
             MetricSources { server, store: node.store.clone(), directory, start_time: SystemTime::now() };
-        Self { node, sources }
+        Self { node, sources, genesis }
     }
+}
+
+/// Returns what the status page needs for its header and its lookups.
+async fn report_status(State(monitor): State<Arc<GatewayMonitor>>) -> Json<Value> {
+    let (GatewayMonitor { node, genesis, sources }, status) = (&*monitor, monitor.node.get_status());
+    Json(json!({
+        "role": if status.is_archive { "archive" } else { "gateway" },
+        "chainName": genesis.name,
+        "chainId": sources.directory.get_chain_id(),
+        "slotDurationMs": genesis.slot_duration_ms,
+        "condition": status.condition,
+        "finalizedSlot": node.store.get_position(ReadLevel::Finalized).slot,
+        "node": status,
+    }))
 }
 
 fn lacks_set_proof(node: &GatewayNode) -> bool {
@@ -98,6 +123,16 @@ impl MonitoredNode for GatewayMonitor {
         }
         let help = "The time from a block's verified confirmation until clients can see it";
         scrape.0.register("gateway_publication_seconds", help, blocks.publication_delays.clone());
+    }
+
+    /// Without a consensus thread, a node is live while its runtime answers.
+    fn build_routes(self: Arc<Self>) -> Router {
+        let page = build_page_routes(self.sources.server.clone(), &self.genesis);
+        Router::new()
+            .route("/health/live", get(async || ()))
+            .route("/status.json", get(report_status))
+            .with_state(self)
+            .merge(page)
     }
 
     fn publish_observations(&self, disk: Option<DiskStatus>) {

@@ -335,7 +335,12 @@ impl Startup<'_> {
     ) -> anyhow::Result<()> {
         let bind = |address| bind_listener(runtime, "monitoring_listen", address);
         let listener = self.config.monitoring_listen.map(bind).transpose()?;
-        let monitor = Arc::new(GatewayMonitor::new(node.clone(), server.clone(), self.directory.clone()));
+        let monitor = Arc::new(GatewayMonitor::new(
+            node.clone(),
+            server.clone(),
+            self.directory.clone(),
+            self.settings.genesis.clone(),
+        ));
         runtime.spawn(run_monitoring(monitor, listener));
         let freshness = self.freshness.clone();
         let count_barriers = Box::new(move || freshness.count_passed_barriers());

@@ -446,7 +446,7 @@ def test_halted_validator_is_marked_and_denies_no_payment(cluster: Cluster, page
     expect(page.get_by_role("alert")).not_to_contain_text("slot-0.incident")
     expect(submit_lookup(page, "reference", "after the halt")).to_contain_text("the validator is halted, so it cannot")
     expect(submit_lookup(page, "account", "6")).to_contain_text("1,000,000.00 USD")
-    expect(page.locator("#lookup-warning")).to_contain_text("This validator is halted. It shows slot")
+    expect(page.locator("#lookup-warning")).to_contain_text("This node is halted. It shows slot")
 
     os.kill(cluster.validators[3]["pid"], signal.SIGKILL)
     expect(page.locator("#state")).to_have_text("unreachable")

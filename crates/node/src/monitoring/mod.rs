@@ -1,9 +1,11 @@
 //! The metrics, the health checks and the service manager's status of every kind of node.
 
+mod addresses;
 mod condition;
 mod disk;
 mod exporter;
 mod routes;
+mod status_page;
 mod wait_reporter;
 
 use std::sync::Arc;
@@ -21,6 +23,7 @@ use self::condition::find_slow_io;
 use self::disk::{DiskTracker, select_worse_disk};
 pub use self::exporter::{Scrape, build_flag, build_time_counter};
 pub use self::routes::select_status_code;
+pub use self::status_page::build_page_routes;
 pub(crate) use self::wait_reporter::WaitReporter;
 
 /// A further connection replaces the longest idle one, so that monitoring cannot exhaust the file descriptors.
@@ -62,11 +65,8 @@ pub trait MonitoredNode: Send + Sync {
     /// Adds the node's own metrics.
     fn collect_metrics(&self, _scrape: &mut Scrape) {}
 
-    /// Returns the node's own paths, which include `/health/live`. Without a consensus thread, a node is live while its
-    /// runtime answers.
-    fn build_routes(self: Arc<Self>) -> Router {
-        Router::new().route("/health/live", axum::routing::get(async || ()))
-    }
+    /// Returns the node's own paths, which include `/health/live`.
+    fn build_routes(self: Arc<Self>) -> Router;
 }
 
 /// Reports changes of the condition of `node` until the runtime is dropped, and serves HTTP if there is a `listener`.

@@ -2,7 +2,6 @@
 //!
 //! Everything is read from the other threads' counters when it is requested, so none of it is on a block's path.
 
-mod addresses;
 mod condition;
 mod exporter;
 mod findings;
@@ -38,7 +37,6 @@ pub(crate) struct Monitor {
     sources: MetricSources,
     evidence: EvidenceStore,
     chain_name: String,
-    inherited_addresses: mesa_api::InheritedAddresses,
     mempool_capacity: usize,
     finding_tracker: Mutex<FindingTracker>,
     service_observer: Mutex<ServiceObserver>,
@@ -57,7 +55,6 @@ impl Monitor {
             service_observer: Mutex::default(),
             evidence: EvidenceStore::new(directory.get_path()),
             chain_name: genesis.name.clone(),
-            inherited_addresses: mesa_api::InheritedAddresses::from_genesis(genesis),
             finding_tracker: Mutex::default(),
             sources: MetricSources {
                 server,

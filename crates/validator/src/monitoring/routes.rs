@@ -8,7 +8,7 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use mesa_node::monitoring::select_status_code;
+use mesa_node::monitoring::{build_page_routes, select_status_code};
 
 use super::{Monitor, status_page};
 
@@ -16,12 +16,14 @@ use super::{Monitor, status_page};
 const LIVENESS_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) fn build_validator_routes(monitor: Arc<Monitor>) -> Router {
+    let page = build_page_routes(monitor.sources.server.clone(), &monitor.node.membership.identity.genesis);
     Router::new()
         .route("/health/live", get(check_liveness))
         .route("/evidence", get(list_evidence))
         .route("/evidence/{name}", get(read_evidence))
-        .merge(status_page::build_routes())
+        .route("/status.json", get(status_page::report_status))
         .with_state(monitor)
+        .merge(page)
 }
 
 async fn list_evidence(Shared(monitor): Shared<Arc<Monitor>>) -> Response {

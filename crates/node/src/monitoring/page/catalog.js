@@ -1,4 +1,4 @@
-// Calls this validator's API for one query, and remembers the assets, markets, accounts and addresses that it names.
+// Calls this node's API for one query, and remembers the assets, markets, accounts and addresses that it names.
 
 import { createElement, fetchJson, formatInteger, formatTime } from "./dom.js";
 
@@ -27,7 +27,7 @@ export class Catalog {
       return await fetchJson(`${path}?${new URLSearchParams(query)}`, LOOKUP_TIMEOUT_MS, headers);
     } catch (error) {
       this.isProvisional ||= ["TimeoutError", "TypeError"].includes(error.name);
-      throw new Error(`the validator did not answer: ${error.message}`);
+      throw new Error(`the node did not answer: ${error.message}`);
     }
   }
 
@@ -56,7 +56,7 @@ export class Catalog {
   async describeStaleness(cause, { slot, height }) {
     const block = (await this.fetchResponse("getBlock", { height })).result?.value;
     const time = block ? `, from ${formatTime(block)}` : "";
-    return `This validator ${STALE_CAUSES[cause]}. It shows slot ${formatInteger(slot)}${time}, and later payments are missing.`;
+    return `This node ${STALE_CAUSES[cause]}. It shows slot ${formatInteger(slot)}${time}, and later payments are missing.`;
   }
 
   // Returns the id of the wallet that `text` names.

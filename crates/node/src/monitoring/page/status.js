@@ -27,6 +27,7 @@ const STAGE_LABELS = {
 
 // Each sample is a status with its arrival time, oldest first.
 let samples = [];
+let role = "validator";
 
 // Returns the `index` and the `state` of each validator that has stake, and whether it `isUnreachable`.
 function listValidators({ connections, vetoingPeers, node }) {
@@ -63,6 +64,7 @@ function listStallSteps(validators) {
 
 // Returns what an operator does next, as text and commands.
 function listNextSteps({ condition, confirmedSlot, incidentFile }, validators) {
+  if (role !== "validator") return [];
   if (condition.state === "stalled") return listStallSteps(validators);
   if (condition.state !== "halted") return [];
   const createCode = (text) => createElement("code", {}, text);
@@ -88,7 +90,7 @@ function showCondition(status, validators) {
   Object.assign(getElement("peer-faults"), { textContent: peerFaults.join(" "), hidden: !peerFaults.length });
   const notice = Object.assign(getElement("notice"), { hidden: state === "ready", className });
   const steps = listNextSteps(status, validators);
-  const content = createElement("div", {}, `This validator is ${label}: ${reason}`);
+  const content = createElement("div", {}, `This ${role} is ${label}: ${reason}`);
   if (steps.length) content.append(createElement("p", {}, ...steps));
   // Screen readers announce an alert each time that its content is set.
   if (notice.textContent !== content.textContent) notice.replaceChildren(content);
@@ -170,9 +172,20 @@ function showValidators({ leaders, node }, validators) {
   setText("vetoes", vetoes.length ? `Latest vetoes: ${vetoes.join(", ")}` : "No vetoes");
 }
 
+// A gateway or an archive takes no part in consensus, so its page has only the lookups.
+function showFollower(status) {
+  role = status.role;
+  for (const element of document.querySelectorAll("main > section:not(.wide), #evidence-link")) element.remove();
+  setText("validator", role);
+  setText("chain", `Chain ${status.chainName} · ${status.chainId.slice(0, 16)}`);
+  showCondition(status, []);
+  updateLookup(status);
+}
+
 async function pollStatus() {
   try {
     const latest = { ...(await fetchJson("status.json", STATUS_TIMEOUT_MS)), timeMs: performance.now() };
+    if (latest.role) return showFollower(latest);
     const hasRestarted = latest.guard.block_count < samples.at(-1)?.guard.block_count;
     samples = [...(hasRestarted ? [] : samples.slice(-CHART_SAMPLE_COUNT)), latest];
     const earlier = samples.at(-1 - AVERAGED_SAMPLE_COUNT) ?? samples[0];
@@ -187,8 +200,9 @@ async function pollStatus() {
   } catch (error) {
     samples = [];
     showCondition({ condition: { state: "unreachable", reason: error.message } }, []);
+  } finally {
+    setTimeout(pollStatus, POLL_INTERVAL_MS);
   }
-  setTimeout(pollStatus, POLL_INTERVAL_MS);
 }
 
 pollStatus();

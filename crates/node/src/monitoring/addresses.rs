@@ -5,11 +5,10 @@ use std::sync::Arc;
 use axum::extract::{Query, State};
 use axum::routing::get;
 use axum::{Json, Router};
-use mesa_api::{WalletAddress, WalletName};
+use mesa_api::{InheritedAddresses, WalletAddress, WalletName};
+use mesa_types::{ChainId, Genesis};
 use serde::Deserialize;
 use serde_json::{Value, json};
-
-use super::Monitor;
 
 #[derive(Deserialize)]
 struct WalletQuery {
@@ -17,15 +16,16 @@ struct WalletQuery {
     wallet: String,
 }
 
-pub(super) fn build_routes() -> Router<Arc<Monitor>> {
-    Router::new().route("/address.json", get(resolve_wallet))
+pub(super) fn build_routes(genesis: &Genesis) -> Router {
+    let chain = (genesis.compute_chain_id(), InheritedAddresses::from_genesis(genesis));
+    Router::new().route("/address.json", get(resolve_wallet)).with_state(Arc::new(chain))
 }
 
 async fn resolve_wallet(
-    State(monitor): State<Arc<Monitor>>,
+    State(chain): State<Arc<(ChainId, InheritedAddresses)>>,
     Query(query): Query<WalletQuery>,
 ) -> Json<Value> {
-    let (chain_id, inherited) = (&monitor.node.chain_id, &monitor.inherited_addresses);
+    let (chain_id, inherited) = &*chain;
     // The page shows this chain's wallets and pays none, so every id is accepted.
     let resolve_name = |name| match name {
         WalletName::Id(wallet) => Ok(wallet),
