@@ -13,7 +13,7 @@ use crate::invariants::{
     BookDeadlines, BookSummaries, Execution, MarketExcerpt, MarketSteps, Verdict, merge_verdicts,
 };
 use crate::message_hash::hash_messages;
-use crate::prefetch::prefetch_item;
+use crate::prefetch::{prefetch_item, prefetch_struct};
 use crate::radix_sort::sort_by_index;
 use crate::records::{Account, Market, Order, Record, Seat, is_vacant};
 use crate::state::BookChanges;
@@ -276,7 +276,16 @@ fn run_jobs(
 ) -> (Vec<BookChanges>, Verdict) {
     let (mut changes, mut verdict) = (Vec::with_capacity(jobs.len()), Ok(()));
     for position in 0..jobs.len() {
+        jobs.get(position + 2).into_iter().for_each(|job| prefetch_struct(&*job.book));
         if let Some(next) = jobs.get(position + 1) {
+            let get_write = |key: &WriteKey| &journal.orders.writes[key[2] as usize];
+            next.order_keys.iter().take(32).map(get_write).for_each(prefetch_struct);
+            next.seat_keys
+                .iter()
+                .take(32)
+                .for_each(|key| prefetch_struct(&journal.seats.writes[key[2] as usize]));
+            let (next_steps, _) = steps.map_or((&[][..], &[][..]), |steps| steps.get_market(next.market));
+            next_steps.first().into_iter().for_each(|step| step.prefetch_inputs(execution.receipts));
             next.seat_keys.iter().take(32).for_each(|key| prefetch_item(&next.book.seats, key[1] as usize));
             next.order_keys.iter().take(32).for_each(|key| prefetch_item(&next.book.orders, key[1] as usize));
         }
@@ -287,7 +296,7 @@ fn run_jobs(
             orders: apply_writes(&mut book.orders, &journal.orders.writes, order_keys),
         };
         book.count_orders(&book_changes.orders.before, &book_changes.orders.after);
-        book.summaries.update_records(&book.seats, &book.orders, book_changes.get_indexes());
+        book.summaries.apply_changes(&book.seats, &book.orders, &book_changes);
         verdict = merge_verdicts([verdict, execution.check_book(book, &book_changes, steps)]);
         changes.extend(is_written.then_some(book_changes));
     }

@@ -8,14 +8,15 @@ use crate::column::Column;
 use crate::compact::{CompactColumn, Compactable};
 use crate::extensions::{EXTENSION_TABLES, ExtensionTrees};
 use crate::merkle::{
-    DEPTH, Tree, build_column, get_group_length, hash_groups, hash_records, replace_with_parents,
+    DEPTH, Tree, build_column, compute_parents, get_group_length, hash_groups, hash_records,
+    replace_with_parents,
 };
 use crate::records::{Global, Market, Record};
 use crate::segments::SUBTREE_LEVEL_COUNT;
 use crate::state::{MinorChanges, State, StateChanges, Table};
 use crate::table::Storage;
 use crate::validators::Governance;
-use crate::{Hash, hash_parts};
+use crate::{Hash, ZERO, hash_parts};
 
 /// `commit(table)` of the specification.
 pub type Commit = [u8; 36];
@@ -64,12 +65,30 @@ pub const fn is_leaf<T>() -> bool {
     size_of::<T>() == size_of::<Hash>()
 }
 
+/// Whether the tree of a table of `T` starts at the leaves' parents. That saves 32 bytes per payment record, and costs
+/// little time because those are written in order.
+const fn omits_leaves<T>() -> bool {
+    size_of::<T>() == 64
+}
+
+/// Returns the node above the four records from `4 * group`, for each of `groups`.
+fn hash_record_groups<T: Pod>(records: &[T], groups: impl Iterator<Item = usize>) -> Vec<Hash> {
+    let copy_group = |group: usize| {
+        [0, 1, 2, 3].map(|offset| records.get(4 * group + offset).copied().unwrap_or(T::zeroed()))
+    };
+    let copies = Vec::from_iter(groups.map(copy_group)).into_flattened();
+    let mut leaves = vec![ZERO; copies.len()];
+    hash_records(&mut leaves, &copies, copies.len(), |index| index);
+    compute_parents(&leaves)
+}
+
 /// The indexes of the groups of records whose ancestors are yet to be rehashed.
 #[must_use]
 pub struct StaleGroups(Vec<u32>);
 
 pub struct TableTree {
-    /// Empty if the records are their own leaves. For a compact table, the node above each group of records.
+    /// Empty if the records are their own leaves. For a compact table, the node above each group of records, and for
+    /// records of 64 bytes the node above each four.
     leaves: Column<Hash>,
     tree: Tree,
     length: usize,
@@ -88,6 +107,12 @@ impl TableTree {
                 tree: Tree::from_leaves(bytemuck::cast_slice(records), max_count, DEPTH),
                 length,
             };
+        }
+        if omits_leaves::<T>() {
+            let leaves = build_column(length.div_ceil(4), max_count / 4, |start, nodes| {
+                nodes.copy_from_slice(&hash_record_groups(records, start..start + nodes.len()))
+            });
+            return Self { tree: Tree::from_leaves(&leaves, max_count / 4, DEPTH - 1), leaves, length };
         }
         let leaves = build_column(length, max_count, |start, leaves| {
             hash_records(leaves, &records[start..], leaves.len(), |index| index)
@@ -143,6 +168,17 @@ impl TableTree {
         self.length = records.len();
         if is_leaf::<T>() {
             return self.tree.update_leaves(bytemuck::cast_slice(records), changed_indexes);
+        }
+        if omits_leaves::<T>() {
+            let mut groups = changed_indexes.to_vec();
+            replace_with_parents(&mut groups, 4);
+            self.leaves.resize(records.len().div_ceil(4));
+            let stored_groups =
+                groups.iter().map(|group| *group as usize).take_while(|group| 4 * group < records.len());
+            for (group, node) in stored_groups.clone().zip(hash_record_groups(records, stored_groups)) {
+                self.leaves[group] = node;
+            }
+            return self.tree.update_leaves(&self.leaves, &groups);
         }
         let stored_count = changed_indexes.partition_point(|index| (*index as usize) < records.len());
         self.leaves.resize(records.len());

@@ -2,9 +2,10 @@
 //! that they would therefore create a second time (invariants 6, 12 and 13).
 
 use std::collections::VecDeque;
-use std::hash::{BuildHasher, Hasher, RandomState};
+use std::hash::{BuildHasher, RandomState};
 
 use bytemuck::{Pod, Zeroable};
+use siphasher::sip128::{Hash128, SipHasher13};
 
 use crate::acceptance_filter::AcceptanceFilter;
 use crate::probe_table::{ShardedTable, TableEntry};
@@ -45,21 +46,23 @@ impl TableEntry for Fingerprint {
 }
 
 impl UniqueKey {
-    fn encode(self) -> [u8; 25] {
-        let (kind, wallet, name) = match &self {
-            Self::PaymentLog { wallet } => (0, wallet, &[][..]),
-            Self::FinalPayment { wallet, payment_id } => (1, wallet, &payment_id[..]),
-            Self::TemporarySequence { wallet, name } => (2, wallet, &name[..]),
-        };
-        let mut bytes = [kind; 25];
-        bytes[..name.len()].copy_from_slice(name);
-        bytes[20..24].copy_from_slice(&wallet.to_le_bytes());
-        bytes
+    fn encode(self) -> [u32; 7] {
+        match self {
+            Self::PaymentLog { wallet } => [0, wallet, 0, 0, 0, 0, 0],
+            Self::FinalPayment { wallet, payment_id } => {
+                let words: [u32; 5] = bytemuck::cast(payment_id);
+                [1, wallet, words[0], words[1], words[2], words[3], words[4]]
+            }
+            Self::TemporarySequence { wallet, name } => {
+                let words: [u32; 4] = bytemuck::cast(name);
+                [2, wallet, words[0], words[1], words[2], words[3], 0]
+            }
+        }
     }
 }
 
 pub struct History {
-    hashers: [RandomState; 2],
+    hasher: SipHasher13,
     table: ShardedTable<Fingerprint>,
     /// For each block that can be undone, oldest first, the fingerprints that it inserted or removed.
     undo_log: VecDeque<Vec<Fingerprint>>,
@@ -68,8 +71,9 @@ pub struct History {
 
 impl History {
     pub fn from_state(state: &State) -> Self {
+        let keys = RandomState::new();
         let mut history = Self {
-            hashers: [RandomState::new(), RandomState::new()],
+            hasher: SipHasher13::new_with_keys(keys.hash_one(0), keys.hash_one(1)),
             table: ShardedTable::default(),
             undo_log: VecDeque::new(),
             acceptance_filter: AcceptanceFilter::from_state(state),
@@ -115,11 +119,7 @@ impl History {
     /// Returns the fingerprint of a key whose presence is about to be set.
     #[inline]
     pub(super) fn prefetch_key(&self, key: UniqueKey) -> Fingerprint {
-        let [first, second] = self.hashers.each_ref().map(|state| {
-            let mut hasher = state.build_hasher();
-            hasher.write(&key.encode());
-            hasher.finish()
-        });
+        let Hash128 { h1: first, h2: second } = self.hasher.hash(bytemuck::bytes_of(&key.encode()));
         self.table.get_shard(first as u32).prefetch_slot(first as u32);
         Fingerprint([first as u32, (first >> 32) as u32, second as u32 | 1])
     }

@@ -4,8 +4,9 @@ use super::markets::check_skip_code;
 use super::{Execution, MarketExcerpt, Verdict, ensure_invariant, violate_invariant};
 use crate::book_copies::BookCopy;
 use crate::events::{Event, Events, OrderEvent, Receipt};
+use crate::prefetch::prefetch_slice;
 use crate::radix_sort::sort_by_index;
-use crate::receipts::Code;
+use crate::receipts::{Code, Receipts};
 use crate::transaction::Instruction;
 
 /// An instruction that addresses a market, and that applied or failed with `overflow`.
@@ -18,6 +19,16 @@ pub struct Step<'a> {
     /// The instruction's own events if it is in an `atomic_batch`, and for a `freeze_wallet` those that follow this
     /// market's `seat_frozen`.
     pub own_events: Option<Events<'a>>,
+}
+
+impl Step<'_> {
+    #[inline]
+    pub fn prefetch_inputs(&self, receipts: &Receipts) {
+        prefetch_slice(receipts.find_receipt(self.entry_index as usize).unwrap_or_default());
+        if let Instruction::ReplaceQuotes { quotes, .. } = self.instruction {
+            prefetch_slice(quotes);
+        }
+    }
 }
 
 pub struct MarketSteps<'a> {

@@ -11,7 +11,7 @@ use super::{
 };
 use crate::book_copies::BookCopy;
 use crate::events::{Event, Events, OrderEvent, Receipt};
-use crate::prefetch::prefetch_slice;
+
 use crate::records::{BUY, Deadline, MAX_MARKET_ORDERS, SELL};
 use crate::state::BookChanges;
 use crate::transaction::{Instruction, NewOrder, Quote, TimeInForce};
@@ -64,14 +64,7 @@ pub fn check_market<'a>(
     let (steps, removals) = steps.get_market(changes.market);
     let mut book = ExpectedBook::new(execution, copy, changes)?;
     for (position, step) in steps.iter().enumerate() {
-        if let Some(next_step) = steps.get(position + 1) {
-            prefetch_slice(
-                execution.receipts.find_receipt(next_step.entry_index as usize).unwrap_or_default(),
-            );
-            if let Instruction::ReplaceQuotes { quotes, .. } = next_step.instruction {
-                prefetch_slice(quotes);
-            }
-        }
+        steps.get(position + 1).into_iter().for_each(|next| next.prefetch_inputs(execution.receipts));
         execution.check_entry(step.entry_index as usize, |receipt| match *step.instruction {
             _ if receipt.code != 0 => check_overflow(&book, step, receipt.index.into()),
             Instruction::FreezeWallet { asset, account, is_frozen } => follow_wallet_freeze(

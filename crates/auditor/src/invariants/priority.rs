@@ -10,7 +10,7 @@ use super::{Verdict, ensure_invariant};
 use crate::records::{BUY, Order};
 
 /// A position in the priority order of one side. No order has price 0.
-#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
 #[repr(C)]
 pub struct Rank {
     pub price: u64,

@@ -11,15 +11,16 @@ use crate::block::BlockHeader;
 use crate::column::Column;
 use crate::events::{Event, Receipt};
 use crate::records::{BUY, Deadline, Hold, Order, Record, SELL, Seat, is_vacant};
-use crate::state::{MinorChanges, State};
+use crate::state::{BookChanges, MinorChanges, State};
+use crate::table::Changes;
 
-const FANOUT: usize = 16;
+const FANOUT: usize = 8;
 /// The work after which a block may leave a deadline to the next block.
 const EXPIRY_QUOTA: usize = 4096;
 const BLOCK_EVENT_QUOTA: u32 = 50_000;
 
 trait Summarized: Record {
-    type Summary: Pod;
+    type Summary: Pod + PartialEq;
     fn summarize_record(&self) -> Self::Summary;
     fn merge_summaries(left: Self::Summary, right: Self::Summary) -> Self::Summary;
 }
@@ -56,7 +57,7 @@ impl Summarized for Seat {
     }
 }
 
-#[derive(Clone, Copy, Pod, Zeroable)]
+#[derive(Clone, Copy, PartialEq, Pod, Zeroable)]
 #[repr(C)]
 struct OrderSummary {
     /// The best rank of each side, with price 0 if it has no order.
@@ -155,6 +156,14 @@ impl<T: Summarized> SummaryTree<T> {
     }
 }
 
+/// Returns the indexes of the records that were appended, or whose summary changed.
+fn list_resummarized<T: Summarized>(changes: &Changes<T>) -> Vec<u32> {
+    let has_new_summary = |(index, before, after): &(u32, &T, &T)| {
+        *index >= changes.old_length || before.summarize_record() != after.summarize_record()
+    };
+    changes.iter_pairs().filter(has_new_summary).map(|(index, ..)| index).collect()
+}
+
 #[derive(Default)]
 pub struct BookSummaries {
     seats: SummaryTree<Seat>,
@@ -166,6 +175,15 @@ impl BookSummaries {
     pub fn update_records(&mut self, seats: &[Seat], orders: &[Order], indexes: [&[u32]; 2]) {
         self.seats.update_records(seats, indexes[0]);
         self.orders.update_records(orders, indexes[1]);
+    }
+
+    /// Like `update_records`, after `changes` were applied. It skips the many writes that keep a record's summary.
+    pub fn apply_changes(&mut self, seats: &[Seat], orders: &[Order], changes: &BookChanges) {
+        self.update_records(
+            seats,
+            orders,
+            [&list_resummarized(&changes.seats), &list_resummarized(&changes.orders)],
+        );
     }
 
     pub fn get_deadlines(&self) -> BookDeadlines {
