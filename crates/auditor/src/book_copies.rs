@@ -87,8 +87,10 @@ impl BookCopy {
     }
 
     fn revert_changes(&mut self, BookChanges { seats, orders, .. }: &BookChanges) {
-        if self.seats.len() > seats.old_length as usize {
-            self.seat_indexes.retain(|_, index| *index < seats.old_length);
+        for (index, _, seat) in seats.iter_pairs().filter(|(index, ..)| *index >= seats.old_length) {
+            if self.find_seat(seat.wallet) == Some(index) {
+                self.seat_indexes.remove(&seat.wallet);
+            }
         }
         restore_records(&mut self.seats, seats);
         restore_records(&mut self.orders, orders);
