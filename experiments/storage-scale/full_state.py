@@ -28,6 +28,12 @@ def read_memory_gib(pid: int, field: str) -> float:
     return round(int(words[words.index(f"{field}:") + 1]) / 2**20, 3)
 
 
+def read_cpu_seconds(stat_path: Path) -> float:
+    """`stat_path` is the `stat` file of a process or a thread."""
+    fields = stat_path.read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
 class Experiment:
     """Validator I runs on the I-th group of `--cores` cores, and the load is sent from the remaining ones."""
 
@@ -63,7 +69,8 @@ class Experiment:
 
         wait_until(f"{node.name} is ready", is_ready, START_TIMEOUT_S)
         duration_s, peak_gib = time.monotonic() - start_time, read_memory_gib(node.process.pid, "VmHWM")
-        print(f"{node.name}: ready after {duration_s:.1f} s, peak {peak_gib} GiB", flush=True)
+        cpu_s = read_cpu_seconds(Path(f"/proc/{node.process.pid}/stat"))
+        print(f"{node.name}: ready after {duration_s:.1f} s and {cpu_s:.1f} s of CPU, peak {peak_gib} GiB", flush=True)
 
     def start_load(self) -> subprocess.Popen[bytes]:
         arguments, start_time = self.arguments, time.monotonic()
@@ -88,7 +95,7 @@ class Experiment:
 
     def sample_resources(self, load: subprocess.Popen[bytes]) -> None:
         """Returns once the load or the first validator has ended."""
-        node, peak_gib, peak_disk_bytes, snapshot_sizes = self.nodes[0], 0.0, 0, {}
+        node, peak_gib, peak_disk_bytes, peak_state_bytes = self.nodes[0], 0.0, 0, 0
         print("GiB every 30 s:", end="")
         for second in range(self.arguments.seconds + START_TIMEOUT_S):
             if load.poll() is not None or node.process.poll() is not None:
@@ -99,14 +106,18 @@ class Experiment:
                 if second % 30 == 0:
                     print(f" {read_memory_gib(node.process.pid, 'VmRSS'):.1f}", end="", flush=True)
             peak_disk_bytes = max(peak_disk_bytes, count_disk_bytes(node.config_path.parent))
-            for path in sorted(node.config_path.parent.glob("data/snapshots/*.snapshot")):
-                with contextlib.suppress(FileNotFoundError):
-                    snapshot_sizes[path] = path.stat().st_size // 10**6
+            peak_state_bytes = max(peak_state_bytes, count_disk_bytes(node.config_path.parent / "data/snapshots"))
             time.sleep(1)
         print(f"\npeak {peak_gib} GiB, data directory {peak_disk_bytes / 1e9:.1f} GB")
+        print(f"the snapshots take at most {peak_state_bytes / 1e9:.2f} GB")
         log = self.get_log(node.name).read_text()
-        durations = re.findall(r"snapshot published.*duration=(\d+)[.\d]*(\w+)", log)
-        print("snapshots: MB", *snapshot_sizes.values(), "in", *map("".join, durations))
+        for message in ("snapshot published", "segments rotated"):
+            durations = re.findall(message + r".*duration=(\d+)[.\d]*(\w+)", log)
+            print(f"{message} {len(durations)} times, last in", *map("".join, durations[-10:]))
+        for task in Path(f"/proc/{node.process.pid}/task").glob("*"):
+            with contextlib.suppress(OSError):
+                if (name := (task / "comm").read_text().strip()) in ("storage-state", "storage-rotate"):
+                    print(f"{name}: {read_cpu_seconds(task / 'stat'):.1f} s of CPU")
         print(f"{log.count('snapshot is skipped')} skipped, {log.count('restart is required')} restarts", flush=True)
 
     def observe_load(self, load: subprocess.Popen[bytes]) -> None:

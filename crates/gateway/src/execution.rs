@@ -47,7 +47,7 @@ impl Execution {
         role: Role,
     ) -> anyhow::Result<(Self, PackedSnapshot, Option<StoredSnapshot>)> {
         let ((execution, snapshot), stored) =
-            load_newest_snapshot(settings, directory, max_height, |snapshot, snapshot_path| {
+            load_newest_snapshot(settings, directory, max_height, |snapshot, auditor, snapshot_path| {
                 let config = GuardConfig {
                     uses_library_verifier: role == Role::Archive,
                     strategy: settings.tuning.execution_strategy,
@@ -63,7 +63,15 @@ impl Execution {
                 };
                 let (sender, events) = bounded(EVENT_CAPACITY);
                 let send_event = move |event| drop(sender.send(event));
-                let start_guard = || Guard::start(config, directory.get_chain_id(), base, send_event);
+                let start_guard = || {
+                    Guard::start_with_auditor(
+                        config,
+                        directory.get_chain_id(),
+                        base,
+                        Some(auditor),
+                        send_event,
+                    )
+                };
                 let guard = match role {
                     Role::Gateway => {
                         run_with_prefault(&snapshot, settings.tuning.get_core_count(), start_guard)

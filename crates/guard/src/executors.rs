@@ -151,9 +151,14 @@ pub(crate) struct Executors {
 }
 
 impl Executors {
-    /// Loads both copies of the state, and checks each against `base.result`.
-    pub(crate) fn load(chain_id: ChainId, base: &BaseState<'_>) -> Result<Self, StartError> {
-        let load_auditor = || crate::load_auditor(base.snapshot_path, base.open_diff);
+    /// Loads the primary, and the auditor unless it is given, and checks each against `base.result`.
+    pub(crate) fn load(
+        chain_id: ChainId,
+        base: &BaseState<'_>,
+        auditor: Option<Auditor>,
+    ) -> Result<Self, StartError> {
+        let load_auditor =
+            || auditor.map_or_else(|| crate::load_auditor(base.snapshot_path, base.open_diff), Ok);
         let (auditor, state) = rayon::join(load_auditor, || State::new(base.tables, base.genesis.clone()));
         let (mut auditor, state) = (auditor?, state?);
         auditor.set_genesis(&GenesisValidators::parse_json(base.genesis_json)?);

@@ -50,7 +50,18 @@ impl Guard {
         base: BaseState<'_>,
         handle_event: impl FnMut(GuardEvent) + Send + 'static,
     ) -> Result<Self, StartError> {
-        let executors = Executors::load(chain_id, &base)?;
+        Self::start_with_auditor(config, chain_id, base, None, handle_event)
+    }
+
+    /// Like [`Self::start`]. An `auditor` that has loaded the state already replaces the read of its file.
+    pub fn start_with_auditor(
+        config: GuardConfig,
+        chain_id: ChainId,
+        base: BaseState<'_>,
+        auditor: Option<Auditor>,
+        handle_event: impl FnMut(GuardEvent) + Send + 'static,
+    ) -> Result<Self, StartError> {
+        let executors = Executors::load(chain_id, &base, auditor)?;
         let (status, is_stopping) = (Arc::<Mutex<GuardStatus>>::default(), Arc::new(AtomicBool::new(false)));
         let checker = executors.get_checker();
         let checker = if config.uses_library_verifier { checker.with_library_verifier() } else { checker };
@@ -158,7 +169,7 @@ impl Guard {
         inspect(&self.auditor.lock())
     }
 
-    /// Passes the auditor's result for each later block to `observe_audit`.
+    /// Passes the auditor's result for each later block to `observe_audit`, after the earlier observers.
     pub fn set_audit_observer(&self, observe_audit: AuditObserver) -> Result<(), CommandError> {
         self.send_command(Command::Control(Control::SetAuditObserver(observe_audit)))
     }

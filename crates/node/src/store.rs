@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow, ensure};
-use mesa_auditor::SnapshotError;
+use mesa_auditor::{Auditor, SnapshotError};
 use mesa_guard::Guard;
 use mesa_served_check::Mismatch;
 use mesa_storage::segments::{Manifest, StagedState, is_manifest, resolve_genesis_path};
@@ -29,24 +29,28 @@ const SNAPSHOT_GROUP_SIZE: u64 = 4;
 /// A small network has smaller groups, so that under a third of it writes at any time.
 const MIN_SNAPSHOT_GROUP_COUNT: u64 = 4;
 
-/// Calls `load` with the newest undamaged snapshot, or with the genesis, and with the path of its manifest.
+/// Calls `load` with the newest undamaged snapshot, or with the genesis, and with an auditor that has loaded it and the path of
+/// its manifest.
 pub fn load_newest_snapshot<T>(
     settings: &NodeSettings<'_>,
     directory: &DataDirectory,
     max_height: u64,
-    load: impl Fn(PackedSnapshot, &Path) -> anyhow::Result<T>,
+    load: impl Fn(PackedSnapshot, Auditor, &Path) -> anyhow::Result<T>,
 ) -> anyhow::Result<(T, Option<StoredSnapshot>)> {
     // The outer error may be damage. The inner one has another cause, so an older snapshot would not help.
-    let load_manifest = |path: &Path| match PackedSnapshot::read(path).map(|snapshot| load(snapshot, path)) {
-        Ok(Ok(loaded)) => Ok(Ok(loaded)),
-        Ok(Err(error)) => match directory.verify_segments(path, Manifest::verify) {
+    let load_manifest = |path: &Path| {
+        let error = match PackedSnapshot::read_with_auditor(path) {
+            Ok((snapshot, auditor)) => match load(snapshot, auditor, path) {
+                Ok(loaded) => return Ok(Ok(loaded)),
+                Err(error) => error,
+            },
+            Err(error @ StorageError::Inconsistent { .. }) => error.into(),
+            Err(error) => return Err(error),
+        };
+        match directory.verify_segments(path, Manifest::verify) {
             Err(damage) if damage.is_damage() => Err(damage),
             _ => Ok(Err(error)),
-        },
-        Err(StorageError::Inconsistent { reason }) => {
-            Err(StorageError::Corrupt { path: path.into(), reason })
         }
-        Err(error) => Err(error),
     };
     if let Some((loaded, stored)) =
         directory.load_newest_snapshot(max_height, Manifest::verify, load_manifest)?

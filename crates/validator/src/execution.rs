@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use mesa_auditor::Auditor;
 use mesa_guard::{BaseState, Guard, GuardConfig};
 use mesa_node::read_genesis;
 use mesa_replica::Event;
@@ -18,15 +19,16 @@ pub(crate) struct Execution {
 }
 
 impl Execution {
-    /// Loads `snapshot` into the primary executor, and the file at `snapshot_path` into the auditor.
+    /// Loads `snapshot` into the primary executor. Both it and `auditor` are from the file at `snapshot_path`.
     pub fn start(
         config: &Config,
         snapshot: &PackedSnapshot,
+        auditor: Auditor,
         snapshot_path: &Path,
         inbox: Inbox,
     ) -> anyhow::Result<Self> {
         let genesis = read_genesis(&config.genesis_file)?;
-        let guard = Guard::start(
+        let guard = Guard::start_with_auditor(
             GuardConfig {
                 uses_library_verifier: false,
                 strategy: config.tuning.execution_strategy,
@@ -41,6 +43,7 @@ impl Execution {
                 open_diff: mesa_storage::open_diff_snapshot,
                 snapshot_path,
             },
+            Some(auditor),
             move |event| inbox.post_event(Event::Guard(event)),
         )?;
         Ok(Self { guard: Arc::new(guard) })

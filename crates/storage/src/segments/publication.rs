@@ -38,12 +38,13 @@ pub(crate) struct BatchCollector {
 
 impl BatchCollector {
     pub fn add_block(&mut self, shared: &Shared, entry: &ChainEntry) -> Result<()> {
-        let (Some(recorder), Some(auditor)) = (&mut self.recorder, &shared.history.config.auditor) else {
-            return Ok(());
-        };
+        let Some(auditor) = &shared.history.config.auditor else { return Ok(()) };
         let summary = entry.get_summary();
         let (slot, height) = (summary.header.slot, summary.header.height);
-        let Some(update) = auditor.take_update(height, &summary.result) else {
+        // The auditor keeps each update until this call.
+        let update = auditor.take_update(height, &summary.result);
+        let Some(recorder) = &mut self.recorder else { return Ok(()) };
+        let Some(update) = update else {
             self.recorder = None;
             let reason = "the auditor has not computed the block's result".into();
             (shared.hooks.handle_event)(StorageEvent::SnapshotRejected { height, reason });

@@ -2,6 +2,7 @@
 
 use std::io::{self, BufReader, Read};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 
@@ -198,7 +199,11 @@ impl SnapshotContent {
 
     /// Returns a buffered stream of the encoding. [`StorageError::from_read_error`] recovers its errors.
     pub fn into_reader(self) -> impl Read + Send {
-        BufReader::with_capacity(STREAM_BUFFER_BYTES, ContentStream { content: self, offset: 0 })
+        Self::read_from(self.into(), 0)
+    }
+
+    pub(super) fn read_from(content: Arc<Self>, offset: u64) -> impl Read + Send {
+        BufReader::with_capacity(STREAM_BUFFER_BYTES, ContentStream { content, offset })
     }
 }
 
@@ -217,7 +222,7 @@ fn apply_changes(changes: &[[u8; CHANGE_BYTES]], part: &mut [u8], start: usize) 
 }
 
 struct ContentStream {
-    content: SnapshotContent,
+    content: Arc<SnapshotContent>,
     offset: u64,
 }
 

@@ -1,18 +1,21 @@
 //! Snapshot files (specification, section 7).
 
+use std::io::Read;
 use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytemuck::Pod;
+use mesa_auditor::{Auditor, PreloadedTables, RecordSink, SnapshotError};
 use mesa_memory::{PackedRecords, PackedTables, Record};
-use mesa_types::state::{Global, Market, MarketTables, Order, Seat, StateTables};
+use mesa_types::state::{Account, Global, Market, MarketTables, Order, Seat, StateTables, Wallet};
 use mesa_types::tables::{MAX_SNAPSHOT_VERSION, SnapshotSection, iter_snapshot_sections};
 use mesa_types::{BlockId, BlockResult, ChainId, Genesis, Governance, Hash, Slot, TableId};
 
 use super::content::SnapshotContent;
 use super::diff::DIFF_MAGIC;
-use crate::error::{Result, StorageError};
+use crate::error::{IoContext, Result, StorageError};
 use crate::files::{NamedFile, check_version, encode};
 use crate::segments::MANIFEST_MAGIC;
 
@@ -120,10 +123,44 @@ pub struct PackedSnapshot {
 impl PackedSnapshot {
     /// Like [`Snapshot::read`]. It packs the records as it reads them, on the global rayon pool.
     pub fn read(path: &Path) -> Result<Self> {
+        Self::read_observed(SnapshotReader::open(path)?, [&|_, _| (), &|_, _| ()])
+    }
+
+    /// Like [`Self::read`] for a confirmed state or a genesis, which it also loads into an auditor. The thread that reads a
+    /// piece of the wallets or the accounts passes it on to be hashed, so hashing overlaps the disk's work. Records that do not
+    /// hash to `state_hash` are [`StorageError::Inconsistent`].
+    pub fn read_with_auditor(path: &Path) -> Result<(Self, Auditor)> {
         let mut reader = SnapshotReader::open(path)?;
+        let (content, prefix) =
+            (reader.file.clone(), reader.read_records::<u8>(FIRST_TABLE_OFFSET as usize)?);
+        let lengths = [reader.skip_table(size_of::<Wallet>())?, reader.skip_table(size_of::<Account>())?];
+        let later_offset = reader.advance_offset(0)?;
+        let read_records =
+            |sinks: [RecordSink<'_>; 2]| Self::read_observed(SnapshotReader { offset: 0, ..reader }, sinks);
+        let (tables, snapshot) = PreloadedTables::load(lengths.map(|length| length as usize), read_records)
+            .add_context("load", path)?;
+        let snapshot = snapshot?;
+        match Auditor::load_confirmed_state(
+            prefix.as_slice().chain(SnapshotContent::read_from(content, later_offset)),
+            tables,
+        ) {
+            Ok(auditor) => Ok((snapshot, auditor)),
+            Err(SnapshotError::Io(error)) => Err(StorageError::from_read_error(path, error)),
+            Err(error) => Err(StorageError::Inconsistent {
+                reason: format!("the auditor refuses {}: {error}", path.display()),
+            }),
+        }
+    }
+
+    fn read_observed(
+        mut reader: SnapshotReader,
+        [wallet_sink, account_sink]: [RecordSink<'_>; 2],
+    ) -> Result<Self> {
         let (header, global) = (reader.read_header()?, reader.read_records::<Global>(1)?[0]);
-        let (wallets, accounts) = (reader.read_packed_table()?, reader.read_packed_table()?);
-        let others = StateTables { global, ..Snapshot::read_later_tables(reader, path)? };
+        let (wallets, accounts) =
+            (reader.read_packed_table(wallet_sink)?, reader.read_packed_table(account_sink)?);
+        let path = reader.file.path.clone();
+        let others = StateTables { global, ..Snapshot::read_later_tables(reader, &path)? };
         Ok(Self { header, tables: PackedTables { wallets, accounts, others } })
     }
 }
@@ -243,7 +280,7 @@ impl Snapshot {
 }
 
 struct SnapshotReader {
-    file: SnapshotContent,
+    file: Arc<SnapshotContent>,
     offset: u64,
     length: u64,
     /// The format version, once the header is read.
@@ -252,7 +289,7 @@ struct SnapshotReader {
 
 impl SnapshotReader {
     fn open(path: &Path) -> Result<Self> {
-        let file = SnapshotContent::open(path)?;
+        let file = Arc::new(SnapshotContent::open(path)?);
         Ok(Self { length: file.get_length(), offset: 0, file, version: 0 })
     }
 
@@ -283,12 +320,14 @@ impl SnapshotReader {
         self.read_records(record_count as usize)
     }
 
-    fn read_packed_table<R: Record>(&mut self) -> Result<PackedRecords<R>> {
+    fn read_packed_table<R: Record>(&mut self, sink: RecordSink<'_>) -> Result<PackedRecords<R>> {
         let record_count = self.read_records::<u32>(1)?[0] as usize;
         let start = self.advance_offset(record_count * size_of::<R>())?;
         PackedRecords::load(record_count, |first_index, records| {
-            self.file
-                .read_into(bytemuck::cast_slice_mut(records), start + (first_index * size_of::<R>()) as u64)
+            let bytes = bytemuck::cast_slice_mut(records);
+            self.file.read_into(bytes, start + (first_index * size_of::<R>()) as u64)?;
+            sink(first_index, bytes);
+            Ok(())
         })
     }
 
