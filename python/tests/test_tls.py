@@ -76,8 +76,10 @@ async def test_connection_needs_the_authority_and_the_client_certificate(
 ) -> None:
     with pytest.raises(TransportError, match="CERTIFICATE_VERIFY_FAILED"):
         await connect_client(cluster.addresses, replace(tls, ca_file=None))
-    with pytest.raises(TransportError):
+    with pytest.raises(TransportError, match="certificate"):
         await connect_client(cluster.addresses, TlsOptions(tls.ca_file))
+    with pytest.raises(TransportError, match="HTTP 400: this port serves TLS"):
+        await connect_client([cluster.addresses[0].removeprefix("https://")], None)
 
 
 async def test_unusable_options_are_refused(cluster: Cluster, tls: TlsOptions) -> None:

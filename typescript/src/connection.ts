@@ -98,9 +98,13 @@ export class Connection {
           this.#transferMs += Math.min(now - this.#readTime, byteCount / MIN_BYTES_PER_MS);
         [this.#readTime, this.#hasPartialMessage] = [now, true];
       },
-      handleRefusal: (status, retryAfterMs) => {
+      handleRefusal: (status, reason, retryAfterMs) => {
         this.#retryAfterMs = retryAfterMs;
-        this.close(new GatewayError(`the connection to ${this.url} failed: HTTP status ${status}`));
+        this.close(
+          new GatewayError(
+            `the connection to ${this.url} failed: HTTP status ${status}${reason && `: ${reason}`}`,
+          ),
+        );
       },
     });
     this.#socket.onopen = () => {

@@ -15,14 +15,17 @@ export interface SocketListener {
   /** Some bytes of a message have arrived. */
   handleBytes(byteCount: number): void;
   /** The server has answered the handshake with `status`. */
-  handleRefusal(status: number, retryAfterMs: number): void;
+  handleRefusal(status: number, reason: string, retryAfterMs: number): void;
 }
+
+const MAX_REASON_BYTES = 300;
 
 export type Socket = WebSocket & { terminate?: () => void };
 
 interface HttpResponse {
   statusCode: number;
   headers: Record<string, string | undefined>;
+  once(event: "data" | "close", listener: (data?: Uint8Array) => void): void;
   socket: { prependListener(event: "data", listener: (data: Uint8Array) => void): void };
 }
 
@@ -75,8 +78,15 @@ export function openSocket(url: string, secureContext: object | undefined, liste
       });
     });
   });
-  socket.once("unexpected-response", (_, { statusCode, headers }) => {
-    listener.handleRefusal(statusCode, parseRetryAfter(headers["retry-after"]));
+  socket.once("unexpected-response", (_, response) => {
+    const reportRefusal = (body?: Uint8Array) => {
+      const reason = new TextDecoder()
+        .decode(body?.subarray(0, MAX_REASON_BYTES))
+        .replaceAll(/\p{Cc}/gu, " ");
+      listener.handleRefusal(response.statusCode, reason, parseRetryAfter(response.headers["retry-after"]));
+    };
+    response.once("data", reportRefusal);
+    response.once("close", reportRefusal);
   });
   return socket;
 }

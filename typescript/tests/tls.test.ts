@@ -40,6 +40,10 @@ test("gateways with TLS", async (context) => {
 
   await context.test("a connection needs the authority and the client certificate", async () => {
     await assert.rejects(
+      cluster.connect([cluster.urls[0].replace("https", "http")], { retryTimeoutMs: 1 }),
+      /HTTP status 400: this port serves TLS/,
+    );
+    await assert.rejects(
       cluster.connect(cluster.urls, { tls: { certificateFile, keyFile }, retryTimeoutMs: 1 }),
       /certificate/,
     );

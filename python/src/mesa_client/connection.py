@@ -15,7 +15,7 @@ from typing import Any, Self, TypeVar, cast, get_args
 
 import msgspec
 from websockets.asyncio.client import connect
-from websockets.exceptions import InvalidStatus, InvalidURI, WebSocketException
+from websockets.exceptions import InvalidMessage, InvalidStatus, InvalidURI, WebSocketException
 from websockets.uri import parse_uri
 
 from .access import Authenticator
@@ -30,6 +30,7 @@ _ADDRESS_PATTERN = re.compile(
     r"(\w+://)?(?:(?:[^/?#]*@)?((?:\[[^]/?#@]*]|[^:/?#@]*)(?::\d*)?)([/?#][^@]*)?|.*)", re.DOTALL
 )
 _MAX_RESPONSE_BYTES = 128 << 20
+_MAX_REASON_BYTES = 300
 _CLOSE_TIMEOUT_SECONDS = 1
 _NEXT_ADDRESS_SECONDS = 0.25
 """How long one address of a name is tried before the next one is too, as in RFC 8305."""
@@ -126,6 +127,12 @@ def convert_transport_errors(address: str) -> Iterator[None]:
         raise TransportError(f"connection to {redact_address(address)} failed: {error.msg}") from None
     except (OSError, WebSocketException) as error:
         cause = str(error) or "timeout"
+        if isinstance(error, InvalidStatus) and error.response.body:
+            text = bytes(error.response.body[:_MAX_REASON_BYTES]).decode(errors="replace")
+            cause += ": " + "".join(character if character.isprintable() else " " for character in text)
+        elif isinstance(error, InvalidMessage | ConnectionResetError) and has_tls_scheme(address):
+            # In TLS 1.3, a server refuses the certificate only after the client has ended its handshake.
+            cause += "; the node may require a valid client certificate (TlsOptions.certificate_file)"
         failure = TransportError(f"connection to {redact_address(address)} failed: {cause}")
         if isinstance(error, InvalidStatus):
             failure.retry_after = _find_retry_after(error)

@@ -88,11 +88,21 @@ fn list_predecessors(root: &Path, genesis: &Genesis) -> anyhow::Result<Vec<Chain
     Ok(chain_ids)
 }
 
+/// The remedies for the errors of rustls, by their names.
+const TLS_HINTS: [(&str, &str); 3] = [
+    ("UnknownIssuer", "; for a private authority, pass --tls-ca FILE"),
+    ("CertificateRequired", "; pass --tls-certificate FILE and --tls-key FILE"),
+    ("InvalidContentType", "; that port does not serve TLS, so its address starts with http://"),
+];
+
 /// Returns the end of an error message that names the option which removes the cause of `error`.
 pub fn get_option_hint(error: &anyhow::Error) -> &'static str {
     match error.downcast_ref() {
         Some(ClientError::ArchiveRequired { .. }) => "; pass --old-archive HOST:PORT for each earlier chain",
         Some(ClientError::AmbiguousChain(_) | ClientError::ChainEnded { .. }) => " (--chain-id and --rpc)",
+        Some(ClientError::Transport { cause, .. }) => {
+            TLS_HINTS.iter().find(|(name, _)| cause.contains(name)).map_or("", |(_, hint)| hint)
+        }
         Some(ClientError::AbandonedCursor { .. }) => "; for a height of this chain, pass --after-chain",
         Some(error) if matches!(error.get_code(), Some(ErrorCode::Unauthorized | ErrorCode::Forbidden)) => {
             "; pass --access-key FILE"
