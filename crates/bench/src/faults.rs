@@ -17,6 +17,7 @@ use tokio::runtime::Handle;
 
 use self::replacement::Replacement;
 use self::starvation::Starvation;
+use crate::endpoints::Endpoint;
 use crate::load::LoadContext;
 use crate::measurements::Measurements;
 use crate::report::FaultReport;
@@ -25,6 +26,8 @@ use crate::sites::SiteNetwork;
 /// An in-process fault starts this many slots ahead, so that every validator has the request before then.
 const INJECTION_LEAD_SLOTS: u64 = 32;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The length of the schedule's end, in which a transaction must be confirmed for a fault to count as overcome.
+const SCHEDULE_END_US: u64 = 100_000;
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, PartialEq)]
@@ -293,7 +296,10 @@ impl FaultPlan {
                 matches!(readiness, Some(Readiness::Ready | Readiness::Halted | Readiness::Unavailable))
                     || cluster.is_retired(index)
             });
-            if deadline.is_some_and(|deadline| is_settled || Instant::now() > deadline) {
+            // A lost site's gateways have restarted too, and the history check compares only the nodes that answer.
+            let has_site_loss = faults.clone().any(|fault| matches!(fault.kind, FaultKind::SiteLoss(_)));
+            let is_complete = || is_settled && (!has_site_loss || are_gateways_settled(runtime, cluster));
+            if deadline.is_some_and(|deadline| is_complete() || Instant::now() > deadline) {
                 break;
             }
             std::thread::sleep(POLL_INTERVAL);
@@ -495,10 +501,21 @@ fn poll_validators(cluster: &LocalCluster) -> Vec<Option<Readiness>> {
     (0..cluster.get_validator_count()).map(poll_validator).collect()
 }
 
-/// Sets each `resume_ms` to the longest interval without a confirmation after the injection, unless the
-/// confirmations ended before the schedule did.
+fn are_gateways_settled(runtime: &Handle, cluster: &LocalCluster) -> bool {
+    cluster.get_gateways().iter().all(|gateway| {
+        let endpoint = runtime.block_on(Endpoint::open_connection(&gateway.get_rpc_address()));
+        endpoint.is_ok_and(|endpoint| {
+            matches!(endpoint.status.node.readiness, Readiness::Ready | Readiness::Halted)
+        })
+    })
+}
+
+/// Sets each `resume_ms` to the longest interval without a confirmation after the injection, unless no transaction from
+/// the end of the schedule was confirmed. Late confirmations of earlier ones may precede a halt.
 pub(crate) fn add_resume_times(reports: &mut [FaultReport], measurements: &Measurements) {
-    let has_resumed = measurements.gaps_us.iter().any(|gap| gap.end > measurements.last_arrival_us);
+    let has_resumed = measurements
+        .last_confirmed_arrival_us
+        .is_some_and(|time_us| time_us + SCHEDULE_END_US >= measurements.last_arrival_us);
     for report in reports {
         let gaps = measurements.gaps_us.iter().filter(|gap| gap.end as f64 > report.injected_at_ms * 1e3);
         let gap_us = gaps.map(|gap| gap.end - gap.start).max().unwrap_or(0);
@@ -542,6 +559,25 @@ mod tests {
                 .validate_faults(4, None)
                 .is_err()
         );
+    }
+
+    #[test]
+    fn late_confirmations_of_early_transactions_are_no_resumption() {
+        for (last_confirmed_arrival_us, expected) in
+            [(None, None), (Some(2_000_000), None), (Some(6_000_000), Some(5_500.0))]
+        {
+            let mut measurements = Measurements {
+                last_arrival_us: 6_000_000,
+                last_confirmed_arrival_us,
+                ..Measurements::default()
+            };
+            measurements.record_gap(1_500_000..7_000_000);
+            let (fault, effect, ended_at_ms, resume_ms, ready_ms) = Default::default();
+            let mut reports =
+                [FaultReport { fault, effect, injected_at_ms: 1_000.0, ended_at_ms, resume_ms, ready_ms }];
+            add_resume_times(&mut reports, &measurements);
+            assert_eq!(reports[0].resume_ms, expected);
+        }
     }
 
     #[test]

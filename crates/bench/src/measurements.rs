@@ -135,6 +135,8 @@ pub(crate) struct Measurements {
     pub gaps_us: Vec<Range<u64>>,
     /// The time of the last scheduled transaction.
     pub last_arrival_us: u64,
+    /// That of the last one that got an outcome.
+    pub last_confirmed_arrival_us: Option<u64>,
     /// The transactions that got an outcome, misses included.
     pub outcome_count: u64,
     pub counts: Counts,
@@ -196,6 +198,7 @@ impl Measurements {
             self.longest_confirmation_gap_us.max(other.longest_confirmation_gap_us);
         self.gaps_us.extend_from_slice(&other.gaps_us);
         self.last_arrival_us = self.last_arrival_us.max(other.last_arrival_us);
+        self.last_confirmed_arrival_us = self.last_confirmed_arrival_us.max(other.last_confirmed_arrival_us);
         self.outcome_count += other.outcome_count;
         self.counts.merge_counts(&other.counts);
         self.batch_payment_count += other.batch_payment_count;

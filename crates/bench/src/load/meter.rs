@@ -76,6 +76,9 @@ impl Meter {
         counts.confirmed_after_refusal +=
             u64::from(submission.is_gap_fill || submission.was_refused && !is_late);
         self.measurements.outcome_count += 1;
+        let arrival_us = (!submission.is_gap_fill).then_some(submission.scheduled_us);
+        self.measurements.last_confirmed_arrival_us =
+            self.measurements.last_confirmed_arrival_us.max(arrival_us);
     }
 
     fn select_busiest_wallet(&mut self) -> BusiestWallet {
