@@ -61,6 +61,8 @@ No stored value is spare: version 1 allowed any slot. So the unit is a flag, in 
 
 A flag in each account would save a lookup per credit, but changing it would walk the wallet's accounts, and would widen the packed account. The flag is in the policy, and an executor keeps its own index of the wallets that have it.
 
+A tester found that `void_hold` answered `not_authorized` for another wallet's live hold, and `unknown_hold` otherwise. For one fee per guess, that revealed a counterparty and a nonce. Version 7 checks the signers first in every instruction on a hold.
+
 ## Capacities
 
 `approve_capacity` reuses the members' approvals, so it works with 1,500 validators, whose signatures fit in no single transaction. It does not clear them, because that would let an old approval of a validator change apply again. Seats are limited per market, by an equal share of one total, because a global count would join all markets in the scheduler.

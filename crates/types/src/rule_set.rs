@@ -41,6 +41,8 @@ pub struct RuleSet {
     pub has_capacities: bool,
     /// `set_guardians` emits `guardians_changed`.
     pub has_guardian_events: bool,
+    /// An instruction on a hold checks its signers before the hold's existence.
+    pub checks_hold_party_first: bool,
 }
 
 const VERSION_1: RuleSet = RuleSet {
@@ -63,6 +65,7 @@ const VERSION_1: RuleSet = RuleSet {
     max_post_only_steps: 0,
     has_capacities: false,
     has_guardian_events: false,
+    checks_hold_party_first: false,
 };
 
 const VERSION_2: RuleSet = RuleSet {
@@ -103,7 +106,8 @@ const VERSION_6: RuleSet = RuleSet {
     ..VERSION_5
 };
 
-const VERSION_7: RuleSet = RuleSet { has_capacities: true, has_guardian_events: true, ..VERSION_6 };
+const VERSION_7: RuleSet =
+    RuleSet { has_capacities: true, has_guardian_events: true, checks_hold_party_first: true, ..VERSION_6 };
 
 static RULE_SETS: [RuleSet; 7] =
     [VERSION_1, VERSION_2, VERSION_3, VERSION_4, VERSION_5, VERSION_6, VERSION_7];

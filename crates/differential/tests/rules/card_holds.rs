@@ -56,6 +56,22 @@ fn the_payer_extends_a_hold_and_the_payee_captures_it_in_parts() {
 }
 
 #[test]
+fn from_version_7_a_code_does_not_tell_other_wallets_whether_a_hold_exists() {
+    for (rules_version, hold_count, expected) in [
+        (6, 0, Code::UnknownHold),
+        (6, 1, Code::NotAuthorized),
+        (7, 0, Code::NotAuthorized),
+        (7, 1, Code::NotAuthorized),
+    ] {
+        let mut pair = start_pair_under(rules_version, |tables| add_holds(tables, hold_count, Slot(99)));
+        let (from, to, hold_id) = (get_account(1, 1), get_account(2, 1), 0);
+        let instructions =
+            [build_extension(1, 0), build_capture(1), Instruction::VoidHold { from, to, hold_id }];
+        assert_codes(&mut pair, instructions.map(|instruction| (3, instruction, expected)));
+    }
+}
+
+#[test]
 fn a_rising_fee_replaces_the_account_limit() {
     const HOLD_COUNT: u64 = 1 << 18;
     // With 2^18 holds, 2^20 slots cost `min_fee`, which is 2.

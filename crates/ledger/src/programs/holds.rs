@@ -6,7 +6,7 @@ use mesa_types::limits::{
 };
 use mesa_types::receipt::HoldCloseReason;
 use mesa_types::state::{Account, Hold};
-use mesa_types::{Code, Event, Expiry, Leg, Reason, TermsHash, WalletId};
+use mesa_types::{AccountId, Code, Event, Expiry, Leg, Reason, TermsHash, WalletId};
 
 use super::{Context, require_condition};
 use crate::holds::{HoldKey, Holds};
@@ -17,14 +17,32 @@ fn get_slot_length(expiry: Expiry) -> u64 {
     if expiry.is_timed() { HOLD_MS_PER_SLOT } else { 1 }
 }
 
-/// Returns the live hold of `key` and its table index, if its `has_terms` is the expected one.
-fn find_hold(holds: &Holds, key: HoldKey, has_terms: bool) -> Result<(u32, Hold), Code> {
-    let (index, hold) = holds.find_hold(key).ok_or(Code::UnknownHold)?;
-    require_condition(hold.has_terms() == has_terms, Code::WrongHoldKind)?;
-    Ok((index, hold))
-}
-
 impl Context<'_> {
+    /// Returns the live hold of `key` and its table index, if its `has_terms` is the expected one and the wallet of
+    /// the account `party` authorizes the instruction.
+    fn find_hold(
+        &self,
+        holds: &Holds,
+        key: HoldKey,
+        party: AccountId,
+        has_terms: bool,
+    ) -> Result<(u32, Hold), Code> {
+        let is_authorized =
+            self.state.get_account(party).is_ok_and(|Account { wallet, .. }| match has_terms {
+                true => self
+                    .state
+                    .find_policy(wallet)
+                    .unwrap_or_default()
+                    .is_accepted_in(wallet, &self.transaction.body),
+                false => self.require_signer(wallet).is_ok(),
+            });
+        require_condition(is_authorized || !self.rules.checks_hold_party_first, Code::NotAuthorized)?;
+        let (index, hold) = holds.find_hold(key).ok_or(Code::UnknownHold)?;
+        require_condition(is_authorized, Code::NotAuthorized)?;
+        require_condition(hold.has_terms() == has_terms, Code::WrongHoldKind)?;
+        Ok((index, hold))
+    }
+
     fn check_unexpired(&self, expiry: Expiry) -> Result<(), Code> {
         require_condition(!expiry.has_passed(self.clock), Code::HoldExpired)
     }
@@ -97,14 +115,13 @@ impl Context<'_> {
         expiry: Expiry,
     ) -> Result<(), Code> {
         let mut holds = self.state.holds.lock();
-        let (index, mut hold) = find_hold(&holds, key, false)?;
+        let (index, mut hold) = self.find_hold(&holds, key, key.0, false)?;
         let (prior_expiry, expiry) = (hold.get_expiry(), expiry.to_nonzero());
         require_condition(
             expiry.is_none_or(|expiry| expiry.is_timed() == prior_expiry.is_timed()),
             Code::WrongHoldKind,
         )?;
         let (from, to) = (self.state.get_account(key.0)?, self.state.get_account(key.1)?);
-        self.require_signer(from.wallet)?;
         self.check_unexpired(prior_expiry)?;
         require_condition(!from.is_frozen() && !to.is_frozen(), Code::Frozen)?;
         require_condition(from.get_available() >= added_amount, Code::InsufficientFunds)?;
@@ -126,9 +143,8 @@ impl Context<'_> {
         keeps_remainder: bool,
     ) -> Result<(), Code> {
         let mut holds = self.state.holds.lock();
-        let (index, mut hold) = find_hold(&holds, key, false)?;
+        let (index, mut hold) = self.find_hold(&holds, key, key.1, false)?;
         let (from, to) = (self.state.get_account(key.0)?, self.state.get_account(key.1)?);
-        self.require_signer(to.wallet)?;
         self.check_unexpired(hold.get_expiry())?;
         require_condition((1..=hold.amount).contains(&amount), Code::InvalidAmount)?;
         require_condition(!from.is_frozen() && !to.is_frozen(), Code::Frozen)?;
@@ -145,8 +161,7 @@ impl Context<'_> {
 
     pub(super) fn void_hold(&mut self, key: HoldKey) -> Result<(), Code> {
         let mut holds = self.state.holds.lock();
-        let (index, hold) = find_hold(&holds, key, false)?;
-        self.require_signer(self.state.get_account(key.1)?.wallet)?;
+        let (index, hold) = self.find_hold(&holds, key, key.1, false)?;
         self.emit_event(self.state.close_hold(&mut holds, index, &hold, HoldCloseReason::Voided));
         Ok(())
     }
@@ -159,13 +174,8 @@ impl Context<'_> {
         rejection: Option<Reason>,
     ) -> Result<(), Code> {
         let (mut holds, (from, to, hold_id)) = (self.state.holds.lock(), key);
-        let (index, hold) = find_hold(&holds, key, true)?;
+        let (index, hold) = self.find_hold(&holds, key, to, true)?;
         let (source, destination) = (self.state.get_account(from)?, self.state.get_account(to)?);
-        let policy = self.state.find_policy(destination.wallet).unwrap_or_default();
-        require_condition(
-            policy.is_accepted_in(destination.wallet, &self.transaction.body),
-            Code::NotAuthorized,
-        )?;
         self.check_unexpired(hold.get_expiry())?;
         require_condition(holds.find_terms(index) == Some(terms_hash), Code::PaymentConflict)?;
         if let Some(reason) = rejection {
