@@ -66,6 +66,8 @@ fn read_validity(certificate: &CertificateDer<'_>) -> Result<(u64, u64), rustls:
             })) => {
                 validity.1 = not_after.as_secs();
             }
+            // The period ends before it starts.
+            Err(error @ rustls::Error::InvalidCertificate(CertificateError::Expired)) => return Err(error),
             _ => {}
         }
     }

@@ -120,7 +120,8 @@ async fn reload_takes_only_a_usable_certificate_and_keeps_connections() {
     let server = fixture.chain.start_tls_server(build_config(), Some(Arc::clone(&tls)));
     let url = authority.trust_address(&server.address, None);
     let connection = read_slot(&url).await.unwrap();
-    let [expired, next] = [2000, 2100].map(|year| next_authority.issue_certificate("127.0.0.1", year));
+    let [inverted, expired, next] =
+        [1971, 2000, 2100].map(|year| next_authority.issue_certificate("127.0.0.1", year));
     let reload_files = |certificate_file, key_file| {
         std::fs::copy(certificate_file, &files.certificate_file).unwrap();
         std::fs::copy(key_file, &files.key_file).unwrap();
@@ -130,6 +131,7 @@ async fn reload_takes_only_a_usable_certificate_and_keeps_connections() {
         (&next.key_file, &next.key_file, "no PEM certificate"),
         (&next.certificate_file, &expired.key_file, "KeyMismatch"),
         (&expired.certificate_file, &expired.key_file, "to 946684800"),
+        (&inverted.certificate_file, &inverted.key_file, "Expired"),
     ] {
         let error = reload_files(certificate_file, key_file).unwrap_err();
         assert!(error.contains(expected), "error is {error:?}, expected {expected:?}");
