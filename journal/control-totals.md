@@ -23,6 +23,8 @@ The error for a missing total does not print the file's, so that it is not paste
 
 With the total, a wrong row or scale cannot be paid unnoticed, so unread parts are skipped by default. The total cannot show that a whole file has another currency, is not approved or is due later. A short list of such statements still stops a payout. That list is incomplete, as any is, but what it misses is an amount that the payer has confirmed.
 
+Skipping every unknown column was a mistake that a tester found at once: a file with a column `Approved` of `yes` and `no` was paid whole, because the payer's total was the spreadsheet's sum. So a column with content still needs a known title, and the list of titles is longer.
+
 A line with an amount and no wallet is skipped only if it is a sum of the rows, because it may be a payment that lost its wallet.
 
 A spreadsheet's day number stays refused. Its origin is 1900 or 1904, and the wrong one makes a future date look four years old.

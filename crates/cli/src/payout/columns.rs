@@ -32,16 +32,18 @@ pub enum Role {
     RowNumber,
     /// It identifies the payee or the invoice, and says nothing about the payment.
     Identifier,
+    /// It describes the payment, and must state no restriction.
+    Remark,
     /// It has no title, so its cells must be empty.
     Untitled,
     /// `--ignore-column` names it.
     Ignored,
-    /// Its title and cells must state no restriction.
+    /// Its cells must be empty, because they may select the rows to pay.
     Unknown,
 }
 
 /// The titles of each role, in lowercase and without separators.
-const TITLES: [(Role, &str); 10] = [
+const TITLES: [(Role, &str); 11] = [
     (Role::Wallet, "wallet walletid walletaddress recipient to"),
     (Role::Asset, "asset currency currencycode ccy"),
     (Role::Reference, "reference ref memo paymentreference paymentref"),
@@ -58,7 +60,15 @@ const TITLES: [(Role, &str); 10] = [
         Role::Identifier,
         "name fullname firstname lastname surname payee payeename recipientname beneficiary beneficiaryname \
          employee employeename employeeid supplier suppliername vendor vendorname department address email phone \
-         invoice invoiceno invoicenumber",
+         invoice invoiceno invoicenumber iban bic swift bank bankname account accountno accountnumber accountname \
+         accountholder employeeno employeenumber staffid supplierid supplierno vendorid vendorno customer customerid \
+         company contact jobtitle position team location street city postcode zip country taxid vatid costcenter \
+         costcentre project glaccount invoicedate ponumber",
+    ),
+    (
+        Role::Remark,
+        "remark remarks note notes description comment comments details purpose message narrative category period \
+         payperiod month bemerkung bemerkungen kommentar beschreibung commentaire observaciones",
     ),
 ];
 

@@ -46,7 +46,8 @@ fn check_cell(
         }
         Role::RowNumber => ensure!(cell.bytes().all(|byte| byte.is_ascii_digit()), "expected a row number"),
         Role::Untitled => ensure!(cell.is_empty(), "expected an empty cell"),
-        Role::Unknown => {
+        Role::Unknown => ensure!(cell.is_empty(), "but the column's meaning is unknown"),
+        Role::Remark => {
             if let Some(part) = PaymentTerms::new(&[asset], columns, options).find_cell_restriction(cell) {
                 bail!("in which {part:?} may restrict the payment");
             }

@@ -28,6 +28,7 @@ fn prompt_for_totals(actual: &Totals, catalog: &Catalog) -> anyhow::Result<Vec<S
         eprint!("Total of the {symbol} payments, from your own records: ");
         let mut answer = String::new();
         std::io::stdin().read_line(&mut answer)?;
+        ensure!(!answer.trim().is_empty(), "no total was entered, so this run paid nothing");
         Ok(format!("{}:{symbol}", answer.trim()))
     };
     symbols.into_iter().map(read_total).collect()

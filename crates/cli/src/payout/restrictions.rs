@@ -1,4 +1,4 @@
-//! Finds a statement against paying in the parts of a file that a payout does not read: titles and further columns.
+//! Finds a statement against paying in the parts of a file that a payout does not read: titles and remarks.
 //!
 //! The control total covers a wrong row or scale. It cannot cover a whole file that has another currency, is not
 //! approved, or is due later.
@@ -8,12 +8,13 @@ use mesa_api::AssetInfo;
 
 use super::cell::is_unit_of;
 use super::columns::{Columns, is_listed};
-use super::dates::{DateOrder, is_future_date, parse_first_month};
+use super::dates::{DateOrder, check_reached_date, is_future_date, parse_first_month};
 use super::sheet::SheetOptions;
 
-const RESTRICTING_WORDS: &str = "draft cancelled canceled void rejected pending paid hold debit debits entwurf storniert \
+const RESTRICTING_WORDS: &str = "draft cancelled canceled void rejected pending paid hold stop skip debit debits entwurf storniert \
     brouillon annulé cent cents pence thousand thousands tausend million millions";
-const RESTRICTING_PHRASES: [&str; 4] = ["not pay", "don't pay", "not approved", "on hold"];
+const RESTRICTING_PHRASES: &str = "not pay,don't pay,not approved,approval,on hold,already paid,been paid,was paid,\
+    paid by,paid on,paid in,duplicate,credit note";
 /// ISO 4217.
 const CURRENCY_CODES: &str = "AED AFN ALL AMD AOA ARS AUD AWG AZN BAM BBD BDT BGN BHD BIF BMD BND BOB BRL BSD BTN BWP BYN \
     BZD CAD CDF CHF CLP CNY COP CRC CUP CVE CZK DJF DKK DOP DZD EGP ERN ETB EUR FJD FKP GBP GEL GHS GIP GMD GNF GTQ GYD HKD \
@@ -35,7 +36,7 @@ pub struct PaymentTerms<'a> {
 
 fn find_phrase(text: &str) -> Option<&'static str> {
     let text = text.to_lowercase();
-    RESTRICTING_PHRASES.into_iter().find(|phrase| text.contains(phrase))
+    RESTRICTING_PHRASES.split(',').find(|phrase| text.contains(phrase))
 }
 
 impl<'a> PaymentTerms<'a> {
@@ -74,8 +75,13 @@ impl<'a> PaymentTerms<'a> {
         };
         let is_restriction = |(index, word): &(usize, &&str)| {
             let follows_in = *index > 0 && words[index - 1].eq_ignore_ascii_case("in");
+            let ends_period =
+                words[..*index].iter().rfind(|word| !word.eq_ignore_ascii_case("to")).is_some_and(|start| {
+                    check_reached_date(start, self.today, self.date_order).is_ok()
+                        && is_future_date(word, self.today, self.date_order)
+                });
             // In a title, `ALL` is more often the English word.
-            (follows_in || **word != "ALL") && self.is_restricting_word(word)
+            (follows_in || **word != "ALL") && !ends_period && self.is_restricting_word(word)
                 || follows_in && word.ends_with("000")
                 || parse_year(word).is_some_and(|year| year > self.today.year())
                 || parse_first_month(word).is_some_and(is_future_month)

@@ -94,7 +94,7 @@ fn rows_that_would_be_dropped_merged_shifted_or_redenominated_are_refused() {
         ("wallet,amount,asset,reference\n2,12,0,USD", "cells 12,0 may be one amount"),
         ("name,wallet,amount,reference\n2,10,123", "has 3 cells, expected 4"),
         ("wallet,amount,Currency Code\n2,5,EUR", "asset is EUR, expected USD"),
-        ("wallet,amount,Währung\n2,5,CHF", "\"CHF\" may restrict the payment"),
+        ("wallet,amount,Währung\n2,5,CHF", "the column's meaning is unknown"),
         ("wallet,amount,ref\n2,5,gold", "a cell says gold"),
         ("wallet,Amount (€)\n2,5", "the amount's column is"),
         ("Amounts in EUR\nwallet,amount\n2,5", "\"EUR\" in \"Amounts in EUR\" may restrict"),
@@ -147,16 +147,34 @@ fn total_line_without_a_wallet_is_skipped_only_if_it_adds_up() {
 fn further_columns_are_skipped_unless_they_restrict_a_payment() {
     let parse_cell =
         |title: &str, cell: &str| parse_with_asset(&format!("wallet;amount;{title}\n2;5.00;{cell}"), Some(0));
-    for title in ["Remarks", "Notes", "Description", "Cost center", "IBAN", "Account holder", "Bemerkung"] {
+    for title in ["Remarks", "Notes", "Description", "Comment", "Bemerkung"] {
         for cell in
             ["", "paid leave", "20301122", "DE89 3704 0044 0532 0130 00", "01/02/2019", "04/03/2027", "USD"]
         {
             assert_eq!(parse_cell(title, cell), Ok(vec![(2, 2, 500, String::new())]), "{title}, {cell}");
         }
-        for cell in ["DO NOT PAY yet", "Cancelled", "CHF", "₦", "cents", "01.04.2027"] {
+        for cell in [
+            "DO NOT PAY yet",
+            "already paid",
+            "wait for approval",
+            "duplicate",
+            "stop",
+            "Cancelled",
+            "CHF",
+            "₦",
+            "cents",
+            "01.04.2027",
+        ] {
             let error = parse_cell(title, cell).expect_err(cell);
             assert!(error.contains("line 2") && error.contains("--ignore-column"), "{error}");
         }
+    }
+    for (title, cell) in [("Cost center", "4100"), ("IBAN", "DE89370400440532013000"), ("Anything", "")] {
+        assert_eq!(parse_cell(title, cell), Ok(vec![(2, 2, 500, String::new())]), "{title}");
+    }
+    for (title, cell) in [("Approved", "no"), ("Pay?", "N"), ("Type", "Credit note"), ("Net amount", "4.00")]
+    {
+        assert!(parse_cell(title, cell).expect_err(title).contains("meaning is unknown"));
     }
     assert_eq!(parse_cell("Payment Reference", "INV-1"), Ok(vec![(2, 2, 500, "INV-1".into())]));
 }
@@ -296,7 +314,8 @@ fn dollar_sign_names_only_a_dollar() {
 fn title_comment_or_footer_is_skipped_unless_it_restricts_the_payments() {
     let accepted = "All amounts in USD;Payroll - March 2027;# Exported: 2027-03-01 09:30;Currency: $;------;\
                     Payroll 15 March 2027;Payroll December 31 2026;2026 December payroll;Bonus Q4 2026;Q1;\u{1a};\
-                    Example Ltd payroll;# Source: Acme ERP;PAYROLL FOR ALL STAFF;Payroll December;Gold Street branch";
+                    Example Ltd payroll;# Source: Acme ERP;PAYROLL FOR ALL STAFF;Payroll December;Gold Street branch;\
+                    Pay period 01/03/2027 - 31/03/2027";
     let refused = "All amounts in cents;Amounts in ALL;Amounts in 1000;In ¢;Beträge in Tausend;DRAFT;# do not pay;\
                    Payments for 2027-04-01;Payroll 2028;April 2027;Direct debits;\
                    Payroll for April;2027 April payroll;April of 2027;Bonus Q2 2027;Payroll 16 March 2027";

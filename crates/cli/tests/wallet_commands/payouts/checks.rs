@@ -74,8 +74,7 @@ fn forged_history_neither_pays_nor_skips_a_row() {
 fn options_in_the_error_pay_a_file_with_restrictions() {
     let shell = Shell::start(1);
     let header = "from,to,amount,asset,status,date,\"Payee's\n$(note) hold\"";
-    shell
-        .write_file("pay.csv", format!("Acme's draft `list`,,\n{header}\n1,2,5,EUR,approved,2020-01-31,x\n"));
+    shell.write_file("pay.csv", format!("Acme's draft `list`,,\n{header}\n1,2,5,EUR,approved,2020-01-31,\n"));
     let stderr = String::from_utf8(
         shell.build_command("payout pay.csv --key alice --expect-total 5").output().unwrap().stderr,
     )
