@@ -31,6 +31,8 @@ pub struct Rules {
     /// The logarithm of the wallet factor's divisor, or `None` if there is no hold fee.
     pub hold_fee_divisor_bits: Option<u32>,
     pub has_hold_table_factor: bool,
+    /// Whether `not_authorized` precedes `unknown_hold`, so that only a party learns whether a hold exists.
+    pub checks_hold_party_first: bool,
 
     /// Whether a due `cancel_at_slot` suspends its seat. Otherwise the end of the block clears it.
     pub has_suspension: bool,
@@ -65,6 +67,7 @@ const VERSION_1: Rules = Rules {
     has_account_hold_limit: false,
     hold_fee_divisor_bits: None,
     has_hold_table_factor: false,
+    checks_hold_party_first: false,
     has_suspension: false,
     are_suspended_orders_stale: false,
     can_makers_remove_stale_orders: false,
@@ -125,6 +128,7 @@ const VERSION_6: Rules = Rules {
 const VERSION_7: Rules = Rules {
     max_transaction_version: 6,
     max_instruction_tag: 51,
+    checks_hold_party_first: true,
     has_limits: true,
     has_guardian_events: true,
     ..VERSION_6

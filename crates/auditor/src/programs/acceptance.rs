@@ -48,11 +48,10 @@ impl Interpreter<'_> {
         key: HoldKey,
         terms_hash: ShortHash,
     ) -> Outcome<(u32, Hold)> {
+        let is_accepted =
+            self.get_account(key.to).is_ok_and(|account| self.is_accepted_by(transaction, account.wallet));
+        require_condition(is_accepted, Code::NotAuthorized)?;
         let (index, hold) = self.find_hold(key, true)?;
-        require_condition(
-            self.is_accepted_by(transaction, self.get_account(key.to)?.wallet),
-            Code::NotAuthorized,
-        )?;
         require_condition(!self.clock.has_expired(hold.get_expiry()), Code::HoldExpired)?;
         let terms = &self.state.extensions.hold_terms;
         let stored_hash = terms[terms.get_lookup().by_hold[&index] as usize].terms_hash;

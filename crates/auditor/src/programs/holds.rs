@@ -117,8 +117,19 @@ impl Interpreter<'_> {
         Ok((index, hold))
     }
 
-    fn check_account_signer(&self, transaction: &Transaction, account: u32) -> Outcome {
-        require_condition(transaction.has_signer(self.get_account(account)?.wallet), Code::NotAuthorized)
+    /// Returns a live hold without terms, if `party`, which is one of its two accounts, belongs to a signer.
+    fn find_authorized_hold(
+        &self,
+        transaction: &Transaction,
+        key: HoldKey,
+        party: u32,
+    ) -> Outcome<(u32, Hold)> {
+        if !self.rules.checks_hold_party_first {
+            self.find_hold(key, false)?;
+        }
+        let is_signer = self.get_account(party).is_ok_and(|account| transaction.has_signer(account.wallet));
+        require_condition(is_signer, Code::NotAuthorized)?;
+        self.find_hold(key, false)
     }
 
     /// Checks that neither account of a live hold is frozen, and returns them.
@@ -135,8 +146,7 @@ impl Interpreter<'_> {
         amount: u64,
         keeps_remainder: bool,
     ) -> Outcome {
-        let (index, hold) = self.find_hold(key, false)?;
-        self.check_account_signer(transaction, key.to)?;
+        let (index, hold) = self.find_authorized_hold(transaction, key, key.to)?;
         require_condition(!self.clock.has_expired(hold.get_expiry()), Code::HoldExpired)?;
         require_condition((1..=hold.amount).contains(&amount), Code::InvalidAmount)?;
         let (from, to) = self.check_hold_accounts(key)?;
@@ -158,10 +168,10 @@ impl Interpreter<'_> {
         added_amount: u64,
         expiry: Deadline,
     ) -> Outcome {
-        let (index, mut hold) = self.find_hold(key, false)?;
+        let (index, mut hold) = self.find_authorized_hold(transaction, key, key.from)?;
         let old_expiry = hold.get_expiry();
         require_condition(expiry.value == 0 || expiry.is_timed == old_expiry.is_timed, Code::WrongHoldKind)?;
-        self.check_account_signer(transaction, key.from)?;
+
         require_condition(!self.clock.has_expired(old_expiry), Code::HoldExpired)?;
         let (payer, _) = self.check_hold_accounts(key)?;
         require_condition(payer.get_available() >= added_amount, Code::InsufficientFunds)?;
@@ -186,8 +196,7 @@ impl Interpreter<'_> {
     }
 
     pub(super) fn void_hold(&mut self, transaction: &Transaction, key: HoldKey) -> Outcome {
-        let (index, _) = self.find_hold(key, false)?;
-        self.check_account_signer(transaction, key.to)?;
+        let (index, _) = self.find_authorized_hold(transaction, key, key.to)?;
         self.close_hold(index, CloseReason::Voided);
         Ok(())
     }

@@ -89,11 +89,13 @@ fn request_is_accepted_whole_with_its_terms() {
         [
             (encode_capture_hold(4, 7, HOLD_ID, 9), 137),
             (encode_void_hold(4, 7, HOLD_ID), 137),
-            (encode_extend_hold(4, 7, HOLD_ID, 1, 0), 137),
-            (encode_accept_hold(4, 7, 9, terms_hash), 121),
-            (encode_accept_hold(4, 7, 2, terms_hash), 137),
             (encode_accept_hold(4, 7, HOLD_ID, terms_hash), 109),
         ],
+    );
+    chain.assert_failures(1, [(encode_extend_hold(4, 7, HOLD_ID, 1, 0), 137)]);
+    chain.assert_failures(
+        3,
+        [(9, 121), (2, 137)].map(|(id, code)| (encode_accept_hold(4, 7, id, terms_hash), code)),
     );
     chain.apply_instruction(0, encode_freeze_account(1, 4, true));
     chain.assert_failures(
@@ -128,4 +130,30 @@ fn request_is_rejected_or_times_out() {
             [ZERO; 2]
         );
     }
+}
+
+#[test]
+fn only_a_party_learns_whether_a_hold_exists() {
+    let list_instructions = |account, id| {
+        [
+            encode_capture_hold(account, account, id, 1),
+            encode_void_hold(account, account, id),
+            encode_extend_hold(account, account, id, 1, 0),
+            encode_accept_hold(account, account, id, [0; 20]),
+            encode_reject_hold(account, account, id, [0; 20]),
+        ]
+    };
+    let mut chain = Chain { version: 6, ..Chain::with_version_7() };
+    chain.apply_instruction(1, encode_place_hold(4, 4, 9, 500));
+    // The hold, another id, and an account that does not exist.
+    for (version, count, codes) in [(6, 3, [109, 121, 121]), (7, 5, [109; 3])] {
+        chain.version = version;
+        for ((account, id), code) in [(4, 0), (4, 1), (15, 0)].into_iter().zip(codes) {
+            chain.assert_failures(
+                3,
+                list_instructions(account, id).into_iter().take(count).map(|instruction| (instruction, code)),
+            );
+        }
+    }
+    chain.assert_failures(1, list_instructions(4, 1).map(|instruction| (instruction, 121)));
 }
