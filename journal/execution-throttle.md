@@ -31,8 +31,12 @@ Seven validators whose executors run 65,000 tx/s, in three sites 12 ms apart or 
 - **A floor per block is no floor per second.** With 70 ms fsyncs on three of seven validators, a window took 140 ms, and half of a load of a third of the capacity was refused. The floor now scales with the time since the parent.
 - **A lane that was filled before the target fell stayed closed** to light senders for 860 ms, at four times the capacity. Backlogs now count against the lane only up to their own limit.
 
+- **Threads that wait for a core outlast a probe**, so on real processes the baseline probably crept. While our executors stay busy it now rises by at most two slots, and one site's lanes are shorter. With similar settings, light clients' median fell from 136 to 87 ms, in one run each.
+
+[The overload entry](overload.md#measurements) has the throttle's own gain on real processes.
+
 ## Limits
 
-- The onset is not protected. The first proof takes four executed blocks, and at four times the capacity light senders see up to 470 ms for about a second.
+- The onset is not protected. At four times the capacity, light senders see 279 ms in one site and 460 in three, for about a second. With a first proof of four blocks instead of two long ones, that was 506 and 642.
 - The estimate is per unit of cost, so it follows a change of the mix with a lag of about twelve blocks.
 - While leaders throttle, a censor needs only a quarter of the lowered target to be exempt from a report.

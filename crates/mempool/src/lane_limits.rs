@@ -1,7 +1,7 @@
 //! How much may wait in our lane. The limits follow what blocks take from it, and their spare capacity.
 //!
 //! While blocks are full, the lane may hold what about twelve blocks take from it. Backlogs of single senders may fill
-//! half of that, and admission pauses at a third, which covers the path to a leader and back.
+//! half of that, and admission pauses at a third, which covers the path to a leader and back. Within one site a fifth does.
 
 use crate::pool::{Pool, RECENT_BLOCK_COUNT};
 use crate::{BATCH_BYTES, MempoolConfig};
@@ -44,18 +44,23 @@ fn compute_spare_share(config: &MempoolConfig, pool: &Pool, full_block_bytes: us
 }
 
 impl LaneLimits {
-    /// `throttled_bytes` is the length of a full block, if the cost target is below the configured one.
+    /// `throttled_bytes` is the length of a full block, if the cost target is below the configured one. `is_busy_site`
+    /// says that our site has a quorum, and that our own executors are busy.
     pub fn new(
         config: &MempoolConfig,
         pool: &Pool,
         throttled_bytes: Option<usize>,
         can_broadcast: bool,
+        is_busy_site: bool,
     ) -> Self {
         let full_block_bytes = config.estimate_full_block_bytes().min(throttled_bytes.unwrap_or(usize::MAX));
         let lane_bytes = pool.get_recent_bytes(config.validator);
         let saturated_bytes = compute_base_bytes(config, full_block_bytes) + lane_bytes;
         let spare_bytes = compute_spare_share(config, pool, full_block_bytes);
-        let congested_bytes = saturated_bytes / 3 + 3 * spare_bytes / 2;
+        let congested_bytes = match is_busy_site && throttled_bytes.is_some() {
+            true => saturated_bytes / 5 + spare_bytes / 2,
+            false => saturated_bytes / 3 + 3 * spare_bytes / 2,
+        };
         let is_throttled = throttled_bytes.is_some();
         match can_broadcast {
             true => Self {

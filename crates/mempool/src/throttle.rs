@@ -19,6 +19,8 @@ const BUSY_UTILIZATION: f64 = 0.75;
 const MAX_FOREIGN_QUEUED_SLOTS: u32 = 6;
 /// That many consecutive blocks prove a backlog.
 const BACKLOG_BLOCK_COUNT: usize = 4;
+/// At first two do, if the second took this many slots.
+const LONG_BLOCK_SLOTS: f64 = 2.0;
 /// Each block removes this fraction of the excess over that delay.
 const DRAIN_GAIN: f64 = 0.25;
 /// Without a backlog, the capacity is at least the rate of [`RATE_BLOCK_COUNT`] confirmations times this, plus the fraction of
@@ -30,6 +32,8 @@ const IDLE_GROWTH: f64 = 1.0 / 256.0;
 /// The target is halved for [`PROBE_SLOTS`] in each of these periods, so that a standing queue never enters the baseline.
 const PROBE_PERIOD_SLOTS: u64 = 64;
 const PROBE_SLOTS: u64 = 6;
+/// While our executors stay busy, the baseline rises by at most this, because threads that wait for a core outlast a probe.
+const MAX_BASELINE_RISE_SLOTS: u32 = 2;
 /// The target keeps our own executors busy for at least this fraction of the time. No other validator affects that.
 const MIN_UTILIZATION: f64 = 0.5;
 /// Nor is it ever below the configured one divided by this.
@@ -96,6 +100,11 @@ pub(crate) struct Throttle {
     confirmed: VecDeque<ConfirmedBlock>,
     /// The lowest delay in the current probe period, and in the one before.
     min_delays: [Option<Duration>; 2],
+    /// The lowest baseline since the last probe period in which our executors were not busy.
+    idle_baseline: Duration,
+    /// The time and [`Self::busy_time`] at the start of this probe period.
+    period_start: (Duration, Duration),
+    was_busy: bool,
     /// The total time in which our executors had a block.
     busy_time: Duration,
     usage: Usage,
@@ -123,6 +132,9 @@ impl Throttle {
             Default::default();
         Self {
             max_target,
+            idle_baseline: Duration::MAX,
+            period_start: Default::default(),
+            was_busy: false,
             progress,
             unconfirmed,
             confirmed,
@@ -172,7 +184,7 @@ impl Throttle {
             }
         }
         if progress.confirmed_slot.0 / PROBE_PERIOD_SLOTS > previous.confirmed_slot.0 / PROBE_PERIOD_SLOTS {
-            self.min_delays = [None, self.min_delays[0].or(self.min_delays[1])];
+            self.start_probe_period();
         }
         for block in self.unconfirmed.iter_mut().take_while(|block| block.slot <= progress.certified_slot) {
             block.certificate_time.get_or_insert(time);
@@ -188,8 +200,21 @@ impl Throttle {
         }
     }
 
+    fn start_probe_period(&mut self) {
+        let (time, busy_time) =
+            std::mem::replace(&mut self.period_start, (self.progress.time, self.busy_time));
+        self.was_busy =
+            self.busy_time - busy_time >= self.progress.time.saturating_sub(time).mul_f64(BUSY_UTILIZATION);
+        if let Some(delay) = self.min_delays[0] {
+            self.idle_baseline = if self.was_busy { self.idle_baseline.min(delay) } else { delay };
+            self.min_delays = [None, Some(delay)];
+        }
+    }
+
     fn get_baseline(&self) -> Option<Duration> {
-        self.min_delays.into_iter().flatten().min()
+        let max_baseline =
+            self.idle_baseline.saturating_add(self.progress.block_interval * MAX_BASELINE_RISE_SLOTS);
+        Some(self.min_delays.into_iter().flatten().min()?.min(max_baseline))
     }
 
     fn record_confirmation(&mut self, block: ConfirmedBlock) {
@@ -228,9 +253,24 @@ impl Throttle {
     /// `min_utilization`.
     fn measure_backlog_rate(&self, max_delay: Duration, min_utilization: f64) -> Option<f64> {
         let block_count = self.confirmed.iter().take_while(|block| block.delay > max_delay).count();
-        let (rate, utilization) =
-            self.measure_rate(Some(block_count).filter(|count| *count >= BACKLOG_BLOCK_COUNT)?)?;
-        (utilization >= min_utilization).then_some(rate)
+        let (rate, utilization) = self.measure_rate(Some(block_count).filter(|count| *count >= 2)?)?;
+        // At the onset of an overload, waiting for more long blocks would let as many further ones in.
+        let has_long_blocks = self.confirmed.range(..block_count - 1).all(|block| {
+            block.cost
+                >= (rate * self.progress.block_interval.as_secs_f64()).max(self.get_min_target())
+                    * LONG_BLOCK_SLOTS
+        });
+        let is_proven = block_count >= BACKLOG_BLOCK_COUNT || (self.capacity.is_none() && has_long_blocks);
+        (is_proven && utilization >= min_utilization).then_some(rate)
+    }
+
+    fn get_min_target(&self) -> f64 {
+        (self.max_target / MIN_TARGET_DIVISOR) as f64
+    }
+
+    /// Whether our executors were busy in the last probe period.
+    pub fn is_busy(&self) -> bool {
+        self.was_busy
     }
 
     fn estimate_capacity(&self, baseline: Duration) -> Option<f64> {
@@ -251,7 +291,7 @@ impl Throttle {
         let Usage { executed_cost, busy_seconds, .. } = self.usage;
         let interval = self.progress.block_interval.as_secs_f64();
         let own_target = executed_cost * MIN_UTILIZATION * interval / busy_seconds.max(interval);
-        own_target.max((self.max_target / MIN_TARGET_DIVISOR) as f64)
+        own_target.max(self.get_min_target())
     }
 
     /// Returns the target of a child of the tip in `slot`, `elapsed` after it, or `None` if the configured one applies.

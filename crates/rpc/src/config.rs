@@ -57,7 +57,7 @@ pub struct RpcConfig {
     pub participant_keys: Vec<PublicKey>,
     /// The time from a challenge to the expiry of its token.
     pub token_lifetime_seconds: u64,
-    /// The threads that call [`Node::submit`](crate::Node::submit). As many run TLS handshakes.
+    /// The threads that call [`Node::submit`](crate::Node::submit).
     #[serde(skip)]
     pub submission_threads: usize,
     /// A connection is refused once its submissions have waited over 100 ms for this long. It is a window timeout.
