@@ -61,8 +61,9 @@ impl ForwardingLimit {
         if count == 0 || latency <= baseline + MAX_QUEUED_SLOTS {
             self.limit = self.limit.saturating_add(self.limit / GROWTH_DIVISOR);
         } else if count >= MIN_LIMIT / 2 {
-            // By Little's law, this many keep the rate without a queue. A light load did not cause the delay.
-            self.limit = MIN_LIMIT.max(count * (baseline + 1) as usize / ROUND_SLOTS as usize);
+            // By Little's law, this many keep almost the rate without a queue, which renews the baseline.
+            // A light load did not cause the delay.
+            self.limit = MIN_LIMIT.max(count * baseline.max(2) as usize / (ROUND_SLOTS as usize + 1));
         }
         if round / BASELINE_ROUNDS > previous_round / BASELINE_ROUNDS {
             self.baselines = [u64::MAX, self.baselines[0]];
