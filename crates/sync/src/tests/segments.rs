@@ -329,3 +329,36 @@ fn faulty_peers_neither_keep_their_turn_nor_attract_a_node_to_an_old_state() {
     };
     assert_eq!([select_with(5, 0), select_with(200, 0), select_with(200, 1)], [106, 200, 106]);
 }
+
+#[test]
+fn a_running_node_downloads_beside_its_state_or_leaves_the_replacement_to_its_next_start() {
+    let (chain, source_disk) = (build_chain(), SimulatedFileSystem::new(0));
+    let source = start_source(&source_disk, &chain, &LEDGERS[0], 1_000);
+    advance_source(&source, &chain, 45);
+    for has_space in [true, false] {
+        let disk = SimulatedFileSystem::new(0);
+        let node = start_source(&disk, &chain, &LEDGERS[0], 1_000);
+        advance_source(&node, &chain, 15);
+        disk.set_capacity((!has_space).then(|| disk.count_used_bytes() + sum_segment_bytes(&disk)));
+        let (host, mut segment_count) = (StoreHost::new(&node.stepped.store, &node.directory, &node), 0);
+        let mut engine = SyncEngine::new(engine::build_config(&chain, 0), &host);
+        engine.handle_input(Duration::ZERO, Input::Tick);
+        engine.handle_input(Duration::ZERO, Input::Lag);
+        let answer_request = |_, object: &Object| {
+            segment_count += usize::from(matches!(object, Object::Segment { .. }));
+            serve_object(&source, object)
+        };
+        let output = Peers::new(answer_request).run_engine(&mut engine, || false);
+        assert!(matches!(output, Some(Output::Finished(Ok(40)))), "{output:?}");
+        assert_eq!(segment_count, if has_space { SEGMENT_COUNT } else { 0 });
+        assert_eq!(StagedState::new(&node.directory).find_own_height(), Ok(Some(10)));
+        drop(engine);
+        drop(node);
+        disk.cut_power();
+        assert_eq!(load_state(&disk, &chain), has_space.then_some(40));
+        if !has_space {
+            let result = run_download(&disk, &chain, 2, |_, object| serve_object(&source, object));
+            assert_eq!((result.unwrap(), load_state(&disk, &chain)), (Some(40), Some(40)));
+        }
+    }
+}
