@@ -108,19 +108,26 @@ async fn wrong_balance_in_the_store_is_refused_at_every_age() {
         fixture.chain.controls.lock().store_fault = None;
         let response = fixture.call_json("getBalance", json!({ "account": 7 })).await;
         assert_eq!(response["result"]["value"]["balance"], "1000000000");
-        for commitment in ["confirmed", "finalized", "finalized", "confirmed"] {
+        for (commitment, is_retained) in
+            [("confirmed", true), ("finalized", true), ("finalized", false), ("confirmed", false)]
+        {
             assert_refused(&fixture, "getBalance", json!({ "account": 7, "commitment": commitment })).await;
             assert_refused(&fixture, "getBalances", json!({ "accounts": [3, 7], "commitment": commitment }))
                 .await;
             let params = json!({ "wallets": [3], "height": 0, "commitment": commitment });
             assert_refused(&fixture, "getBalancesAtHeight", params).await;
             assert_refused(&fixture, "getWallet", json!({ "wallet": 3, "commitment": commitment })).await;
-            let response =
-                fixture.call_json("getBalance", json!({ "account": 3, "commitment": commitment })).await;
             // Account 3 shares the sum of the wrong record, and account 17 does not.
-            let is_refused = response["error"]["data"]["name"] == "internal_error";
-            assert!(is_refused || response["result"]["value"]["balance"] == "999999995", "{response}");
-            fixture.chain.mismatches.lock().clear();
+            let params = json!({ "account": 3, "commitment": commitment });
+            if is_retained {
+                assert_eq!(
+                    fixture.call_json("getBalance", params).await["result"]["value"]["balance"],
+                    "999999995"
+                );
+            } else {
+                assert_refused(&fixture, "getBalance", params).await;
+            }
+            assert!(fixture.chain.mismatches.lock().is_empty());
             let response =
                 fixture.call_json("getBalance", json!({ "account": 17, "commitment": commitment })).await;
             assert_eq!(response["result"]["value"]["balance"], "1000000000");

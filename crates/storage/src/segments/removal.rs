@@ -108,6 +108,40 @@ impl RestoreCheck {
         files::sync_directory(&self.path)
     }
 
+    /// Like [`Self::remove_files`], if the files in `download_path` count as this directory's, into which they are moving.
+    pub fn remove_files_beside(
+        &mut self,
+        removed_paths: &[PathBuf],
+        kept: &Manifest,
+        download_path: &Path,
+    ) -> Result<()> {
+        let mut paths = self.list_paths()?;
+        removed_paths.iter().for_each(|path| _ = paths.remove(path));
+        paths.extend(files::list_names(download_path)?.iter().map(|name| self.path.join(name)));
+        self.check_kept(&[kept], &paths)?;
+        removed_paths.iter().try_for_each(|path| files::remove_file(path))
+    }
+
+    /// Removes the segment files `removed_paths`, if this directory keeps another file of each one's segment. A replacement in
+    /// place has no state at one height, so this is all that can be checked.
+    pub fn remove_predecessors(&self, removed_paths: &[PathBuf]) -> Result<()> {
+        let get_segment_name = |path: &PathBuf| {
+            Some(path.file_name()?.to_str()?.strip_suffix(".records")?.split_once('-')?.1.to_owned())
+        };
+        let mut paths = self.list_paths()?;
+        removed_paths.iter().for_each(|path| _ = paths.remove(path));
+        let kept_names = HashSet::<String>::from_iter(paths.iter().filter_map(get_segment_name));
+        let has_successor =
+            |path: &&PathBuf| get_segment_name(path).is_some_and(|name| kept_names.contains(&name));
+        if let Some(path) = removed_paths.iter().find(|path| !has_successor(path)) {
+            return Err(StorageError::from_corruption(
+                &self.path,
+                format!("no file replaces {}", path.display()),
+            ));
+        }
+        removed_paths.iter().try_for_each(|path| files::remove_file(path))
+    }
+
     /// Like [`Self::remove_files`], for a file that moves from `source` to `target`.
     pub fn rename_file(&mut self, source: &Path, target: &Path, kept: &[&Manifest]) -> Result<()> {
         let mut paths = self.list_paths()?;
@@ -115,5 +149,28 @@ impl RestoreCheck {
         paths.insert(target.to_owned());
         self.check_kept(kept, &paths)?;
         files::rename_durably(source, target)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_predecessor_is_removed_only_if_its_own_successor_remains() {
+        let (own, download) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let [replaced, unreplaced, batch] =
+            ["5-0-1.records", "5-0-11.records", "5.changes"].map(|name| own.path().join(name));
+        let successor = download.path().join("9-0-1.records");
+        [&replaced, &unreplaced, &batch, &successor]
+            .iter()
+            .for_each(|path| std::fs::write(path, []).unwrap());
+        let check = RestoreCheck::new(download.path());
+        for path in [unreplaced, batch, successor] {
+            assert!(check.remove_predecessors(&[replaced.clone(), path.clone()]).is_err());
+            assert!(replaced.exists() && path.exists());
+        }
+        check.remove_predecessors(std::slice::from_ref(&replaced)).unwrap();
+        assert!(!replaced.exists());
     }
 }

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 
+use super::removal::RestoreCheck;
 use super::transfer::ReceivedUpdate;
 use super::{ChangeLog, Manifest, SegmentDirectory, SegmentId, SegmentReader, StoredFiles};
 use crate::background::remove_file_gradually;
@@ -188,7 +189,7 @@ impl StagedState {
         })
     }
 
-    /// Removes the node's own files of each segment that is staged. It trusts no caller, only the names in both directories.
+    /// Removes the node's own files of each segment that is staged. The first call withdraws its manifests.
     fn remove_replaced_segments(&self) -> Result<()> {
         let own_files = self.own.list_files()?;
         if !own_files.manifests.is_empty() {
@@ -204,9 +205,10 @@ impl StagedState {
             files::sync_directory(&self.own.path)?;
         }
         let staged = BTreeSet::from_iter(self.staged.list_files()?.segments.into_iter().map(|entry| entry.0));
-        let mut replaced = own_files.segments.into_iter().filter(|entry| staged.contains(&entry.0));
-        replaced
-            .try_for_each(|(segment, height)| files::remove_file(&self.own.get_segment_path(segment, height)))
+        let replaced = own_files.segments.into_iter().filter(|entry| staged.contains(&entry.0));
+        let paths =
+            Vec::from_iter(replaced.map(|(segment, height)| self.own.get_segment_path(segment, height)));
+        RestoreCheck::new(&self.staged.path).remove_predecessors(&paths)
     }
 
     /// Moves a complete download among the node's own files, and otherwise removes its partial files. It repeats after a crash.
@@ -227,8 +229,14 @@ impl StagedState {
                 [".records", ".changes", ".sidecar"].iter().any(|suffix| name.ends_with(suffix))
                     && !name.starts_with(&format!("{height:016}"))
             };
-            for name in files::list_names(&self.own.path)?.iter().filter(is_replaced) {
-                files::remove_file(&self.own.path.join(name))?;
+            let names = files::list_names(&self.own.path)?;
+            let paths = Vec::from_iter(names.iter().filter(is_replaced).map(|name| self.own.path.join(name)));
+            let result = Manifest::read(&self.staged.get_manifest_path(height)).and_then(|manifest| {
+                RestoreCheck::new(&self.own.path).remove_files_beside(&paths, &manifest, &self.staged.path)
+            });
+            // The download then continues with what remains.
+            if crate::salvage::skip_damage(result)?.is_none() {
+                return files::remove_file(&self.staged.get_manifest_path(height));
             }
         }
         let move_file = |path: &Path| {
@@ -333,9 +341,9 @@ impl SegmentInstaller {
             _ if has_read_failed => classify_error(error),
             _ => InstallError::Storage(error),
         })?;
-        for (_, height) in self.staged_files.segments.range((segment, 0)..=(segment, u64::MAX)) {
-            files::remove_file(&staged.get_segment_path(segment, *height))?;
-        }
+        let predecessors = self.staged_files.segments.range((segment, 0)..=(segment, u64::MAX));
+        let paths = Vec::from_iter(predecessors.map(|(_, height)| staged.get_segment_path(segment, *height)));
+        RestoreCheck::new(&staged.path).remove_predecessors(&paths)?;
         if self.placement == Placement::InPlace {
             let _guard = self.removal_lock.lock();
             self.state.remove_replaced_segments()?;

@@ -226,3 +226,21 @@ fn nothing_is_pruned_until_the_store_has_a_snapshot_that_reads_back() {
     node.finalize_to(&model, 100);
     assert_eq!(poll_and_prune(&mut node), height);
 }
+
+#[test]
+fn a_writer_without_a_snapshot_takes_one_for_the_store() {
+    let (model, objects) = (ChainModel::new(110, 6), MemoryObjects::new(0));
+    let config = StoreConfig {
+        history_store: Some(HistoryStoreConfig {
+            snapshot_verifier: Some(|_| Ok(())),
+            ..objects.build_config(5)
+        }),
+        snapshot_interval_blocks: 30_000,
+        ..build_config()
+    };
+    let writer = SteppedNode::start(&model, 0, config);
+    for height in [30, 60, 90] {
+        writer.finalize_to(&model, height).stepped.run_sealing().unwrap();
+    }
+    assert_eq!(objects.list_objects("snapshots").len(), 1);
+}

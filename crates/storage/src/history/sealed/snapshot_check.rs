@@ -78,6 +78,7 @@ impl SnapshotCheck {
         if let Some(verified) = self.verified.filter(|verified| verified.height >= min_height)
             && skip_damage(identify_snapshot(verified.height))? == Some(verified)
         {
+            *store.unusable_snapshot_height.lock() = None;
             return Ok(true);
         }
         let (heights, mut has_pending) = (store.pages.list_numbers(SNAPSHOT_PREFIX)?, false);

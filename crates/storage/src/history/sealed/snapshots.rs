@@ -38,6 +38,12 @@ impl HistoryStore {
         let unusable_height = *self.unusable_snapshot_height.lock();
         // Before the first volume, nothing shows that the store is this chain's.
         let is_linked = self.linked.lock().1 > 0;
+        // An idle writer's next snapshot can be 30,000 blocks away, and every validator's pruning waits for it.
+        let is_eligible =
+            |unusable| heights.first().is_some_and(|height| *height > unusable && *height >= *next_height);
+        if is_linked && unusable_height.is_some_and(|height| !is_eligible(height)) {
+            shared.is_snapshot_requested.store(true, std::sync::atomic::Ordering::Relaxed);
+        }
         let Some(&height) = heights.first().filter(|height| is_linked && **height >= *next_height) else {
             return Ok(());
         };
@@ -66,9 +72,11 @@ impl HistoryStore {
             SnapshotTree { root: tree.finish_tree()?, length }.encode_framed(),
         );
         match config.objects.create_object(&name, bytes.into()) {
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
-            result => result.add_context("write", Path::new(&name)),
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+            result => result.add_context("write", Path::new(&name))?,
         }
+        *self.unusable_snapshot_height.lock() = None;
+        Ok(())
     }
 }
 
