@@ -24,12 +24,12 @@ fn run_audit(address: &str, genesis_path: &Path, snapshot_path: Option<&Path>) -
     (output.status.code(), report.unwrap_or_else(|_| panic!("{}", String::from_utf8_lossy(&output.stderr))))
 }
 
-/// Copies one of the validator's snapshots, before it is replaced by a later one.
+/// Writes one of the validator's snapshots as a whole file, before it is replaced by a later one.
 fn copy_snapshot(snapshot_directory: &Path, destination: &Path) -> bool {
     let paths = std::fs::read_dir(snapshot_directory).unwrap().map(|entry| entry.unwrap().path());
-    paths
-        .filter(|path| path.extension() == Some("snapshot".as_ref()))
-        .any(|path| std::fs::copy(path, destination).is_ok())
+    paths.filter(|path| path.extension() == Some("snapshot".as_ref())).any(|path| {
+        mesa_storage::Snapshot::read(&path).is_ok_and(|snapshot| snapshot.write(destination).is_ok())
+    })
 }
 
 #[test]

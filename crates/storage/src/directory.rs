@@ -382,6 +382,34 @@ impl DataDirectory {
         }
     }
 
+    /// Publishes the quarantined manifests above the newest snapshot again, if they and their sidecars are intact. The cause
+    /// was another file, which may be back, or an earlier release that does not know manifests.
+    pub(crate) fn restore_quarantined_manifests(&self) -> Result<()> {
+        let newest_height = self.list_snapshot_heights()?.first().copied().unwrap_or(0);
+        let parse_height =
+            |name: &String| name.strip_prefix(QUARANTINE_PREFIX)?.strip_suffix(".snapshot")?.parse().ok();
+        let names = files::list_names(&self.get_snapshots_path())?;
+        // A crash in this order leaves the remaining ones above the newest.
+        for height in names.iter().filter_map(parse_height).filter(|height: &u64| *height > newest_height) {
+            let (source, target) = (self.get_quarantine_path(height), self.get_snapshot_path(height));
+            let sidecar_path = match files::is_present(&source.with_extension("sidecar"))? {
+                true => source.with_extension("sidecar"),
+                false => target.with_extension("sidecar"),
+            };
+            let result = SnapshotSidecar::read_file(&sidecar_path).and_then(|_| match is_manifest(&source) {
+                true => Manifest::read(&source).map(|_| true),
+                false => Ok(false),
+            });
+            if crate::salvage::skip_damage(result)? == Some(true) {
+                if sidecar_path != target.with_extension("sidecar") {
+                    files::rename_durably(&sidecar_path, &target.with_extension("sidecar"))?;
+                }
+                files::rename_durably(&source, &target)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Withdraws a damaged snapshot with the diffs that depend on it, and returns whether it still existed. A read error
     /// can be temporary, so the files are only renamed.
     pub fn quarantine_snapshot(&self, height: u64) -> Result<bool> {

@@ -247,7 +247,8 @@ fn an_archive_survives_kills_and_damage_and_outlives_the_validators() {
     archive.start_process(&network.cluster, &[]);
     network.confirm_payments(1);
     archive.assert_has_payments(&network);
-    assert!(archive.read_log().contains("history repaired"));
+    // The blocks are readable before they are durable, which this line follows.
+    archive.wait_until_status(&network, |_| archive.read_log().contains("history repaired"));
 
     network.cluster.kill_all().unwrap();
     let stored = archive.wait_until_status(&network, |status| status.node.readiness == Readiness::CatchingUp);

@@ -201,6 +201,7 @@ fn a_start_without_address_space_keeps_the_snapshots() {
     command.args(["-c", r#"ulimit -v 8000000 && exec "$0" validator --config "$1""#, PROGRAM]);
     let output = command.arg(cluster.get_directory().get_config_path(0)).output().unwrap();
     assert_eq!(output.status.code(), Some(1), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("bytes of address space"), "{output:?}");
     assert_eq!(list_files(&snapshots_path, "snapshot"), expected, "{output:?}");
 }
 

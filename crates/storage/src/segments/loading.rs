@@ -1,6 +1,6 @@
 //! Selects the snapshot that a node starts from, and imports one that is a full file or a diff.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 
 use super::{Manifest, is_manifest};
@@ -42,6 +42,7 @@ impl DataDirectory {
         verify_manifest: ManifestVerifier,
         mut load: impl FnMut(&Path) -> Result<T>,
     ) -> Result<Option<(T, StoredSnapshot)>> {
+        self.restore_quarantined_manifests()?;
         let (mut failure_count, mut damaged_batch_height) = (0, u64::MAX);
         let segment_counts = self.get_segments().list_files()?.count_segments_by_height();
         for height in self.list_snapshot_heights()?.into_iter().filter(|height| *height <= max_height) {
@@ -122,6 +123,7 @@ impl DataDirectory {
         }
         let result = verify_manifest(&Manifest::from_snapshot(&content)?);
         result.map_err(|reason| StorageError::from_corruption(&stored.path, reason))?;
+        check_unneeded_files(&paths, full_height)?;
         tracing::info!(height = full_height, "removing the older snapshots to free disk space");
         paths.iter().try_for_each(|path| files::remove_file(path))?;
         files::sync_directory(&directory.path).map(|()| true)
@@ -143,6 +145,25 @@ impl DataDirectory {
             }
         })
     }
+}
+
+/// Fails if one of `paths` may belong to the full snapshot at `full_height` or to a diff above it. It shares no code with the
+/// listings that select them.
+fn check_unneeded_files(paths: &[PathBuf], full_height: u64) -> Result<()> {
+    let first_needed_name = format!("{full_height:016}");
+    let is_needed = |path: &&PathBuf| {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        name.starts_with(|first: char| first.is_ascii_digit())
+            && !name.ends_with(".changes")
+            && *name >= *first_needed_name
+    };
+    let describe_error = |path: &PathBuf| StorageError::Inconsistent {
+        reason: format!(
+            "{} is selected for removal, although the import needs height {full_height}",
+            path.display()
+        ),
+    };
+    paths.iter().find(is_needed).map(describe_error).map_or(Ok(()), Err)
 }
 
 /// Returns the free space that the segments of a snapshot of `content_length` need, with the disk's headroom.

@@ -226,19 +226,22 @@ impl Shared {
         let lowest_height = generation.as_ref().map_or(0, |generation| generation.header.height + 1);
         // A repair or an interrupted rotation has left the highest file. No lower state need be restorable.
         let file_heights = files.segments.iter().map(|entry| entry.1).filter(|height| *height <= max_height);
+        let lowest_height = file_heights.fold(lowest_height, u64::max);
+        let has_files = files.segments.iter().any(|entry| entry.1 == lowest_height);
+        // Frequent restarts would prevent every rotation if each began anew.
+        let resumed_height = files.manifests.get(&lowest_height).filter(|_| has_files);
         // A single copy stays below the newest batch, so that a start can replay the blocks if that is damaged.
-        let target_height = files
-            .manifests
-            .range(file_heights.fold(lowest_height, u64::max)..)
-            .nth_back(usize::from(!is_duplicated));
-        let Some(&target_height) = target_height else { return Ok(()) };
-        if let Some(generation) = generation {
+        let next_height = files.manifests.range(lowest_height..).nth_back(usize::from(!is_duplicated));
+        let Some(&target_height) = resumed_height.or(next_height) else { return Ok(()) };
+        let keeps_copy = is_duplicated && !self.directory.is_below_reserve(config.min_free_disk_bytes, 0)?;
+        if let Some(generation) = generation.as_ref().filter(|_| resumed_height.is_none()) {
             let (height, content_length) = (generation.header.height, newest.get_content_length());
             let (batch_count, log_bytes) =
                 directory.open_changes(newest.header.height)?.measure_batches_above(height);
             let block_count = target_height - height;
             // The blocks above the older of two generations cannot be pruned.
             let is_due = self.rotation.is_requested.load(Ordering::Relaxed)
+                || (keeps_copy && height > 0 && files.segments.iter().all(|entry| entry.1 >= height))
                 || batch_count >= MAX_BATCH_COUNT
                 || log_bytes >= config.max_change_log_bytes.min(content_length / 4)
                 || block_count.saturating_mul(config.rotation_bytes_per_block) >= content_length
@@ -249,8 +252,7 @@ impl Shared {
             }
         }
         let target = Manifest::read(&directory.get_manifest_path(target_height))?;
-        let has_reserve = !self.directory.is_below_reserve(config.min_free_disk_bytes, 0)?;
-        let lowest = generation.as_ref().filter(|_| is_duplicated && has_reserve).unwrap_or(&target);
+        let lowest = generation.as_ref().filter(|_| keeps_copy).unwrap_or(&target);
         for height in
             [lowest, newest].map(|manifest| manifest.header.height).into_iter().filter(|height| *height > 0)
         {
@@ -258,6 +260,8 @@ impl Shared {
         }
         self.rotate_segments(&inventory, &target, lowest)?;
         self.rotation.is_requested.store(false, Ordering::Relaxed);
+        // Damage has left one generation, and the second needs a later snapshot.
+        self.is_snapshot_requested.fetch_or(keeps_copy && generation.is_none(), Ordering::Relaxed);
         self.older_snapshot_height.store(self.directory.find_older_snapshot_height()?, Ordering::Relaxed);
         self.history.request_maintenance();
         Ok(())
@@ -349,12 +353,12 @@ impl Shared {
     /// Keeps only the newest generation and the batches above it, once it has verified the newest state. Returns whether it
     /// removed a file.
     pub(crate) fn remove_older_snapshots(&self) -> Result<bool> {
-        // A large state has no older generation, and its rotation takes minutes.
-        if !self.rotation.get_latest().is_some_and(|latest| self.history.config.is_duplicated(&latest)) {
-            return Ok(false);
-        }
-        let _guard = self.rotation.export.lock();
-        self.remove_older_generation()
+        let is_duplicated =
+            self.rotation.get_latest().is_some_and(|latest| self.history.config.is_duplicated(&latest));
+        // The rotation of a large state takes minutes, and frees the same space.
+        let guard =
+            if is_duplicated { Some(self.rotation.export.lock()) } else { self.rotation.export.try_lock() };
+        guard.map_or(Ok(false), |_guard| self.remove_older_generation())
     }
 
     fn remove_older_generation(&self) -> Result<bool> {

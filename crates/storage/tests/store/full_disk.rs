@@ -186,10 +186,13 @@ fn low_disk_space_keeps_the_older_snapshot_if_the_newest_is_damaged() {
     let config = StoreConfig { min_free_disk_bytes: Some(8 << 20), ..build_snapshot_config() };
     let mut node = Node::start_with(&disk.path, &model, config, None, verify_snapshot);
     [30, 60].into_iter().for_each(|height| node.advance_to_snapshot(&model, height));
+    // Otherwise the rotation repairs the segment, and may then remove the older generation.
+    node.store.close();
     disk.file_system.flip_bits(&node.directory.get_segments().get_segment_path(ACCOUNTS, 60), 400_000, 1);
     disk.set_free_bytes(4 << 20);
     node.store.prune_history().unwrap();
-    wait_until(|| node.store.get_health().detected_damage_count == 1);
+    assert_eq!(node.directory.list_snapshot_heights(), Ok(vec![60, 30]));
+    assert_eq!(node.store.get_health().detected_damage_count, 1);
     drop(node);
     assert_eq!(
         Node::start(&disk.path, &model, build_config()).store.get_position(ReadLevel::Finalized).height,

@@ -463,3 +463,44 @@ fn a_table_grows_into_a_second_segment() {
     );
     model.read_verified_snapshot(&process.directory.get_snapshot_path(6)).unwrap();
 }
+
+#[test]
+fn a_small_state_regains_its_second_generation_at_once() {
+    let config = StoreConfig { snapshot_interval_blocks: 30, ..list_configs(&MODEL)[0].clone() };
+    let disk = prepare_disk(0, &config, 60);
+    let process =
+        Process::start(&disk, &MODEL, StoreConfig { rotation_bytes_per_block: 0, ..config }).unwrap();
+    for height in [30, 60] {
+        disk.flip_bits(&process.directory.get_snapshot_path(height).with_extension("sidecar"), 14, 1);
+    }
+    process.stepped.run_scrub(1).unwrap();
+    process.advance_to(72).unwrap();
+    let heights = process.list_file_heights();
+    assert!(heights.len() == 2 && heights[0] > 60, "{heights:?}");
+}
+
+#[test]
+fn a_start_loads_the_withdrawn_snapshots_once_their_segment_is_back() {
+    let config = list_configs(&MODEL)[1].clone();
+    let disk = prepare_disk(0, &config, 48);
+    let path =
+        list_state_files(&disk).into_iter().find(|path| path.extension().unwrap() == "records").unwrap();
+    let bytes = disk.read_file(&path);
+    disk.flip_bits(&path, 14, 1);
+    assert_eq!(Process::start(&disk, &MODEL, config.clone()).unwrap().list_heights(), [0; 0]);
+    replace_file(&path, &bytes).unwrap();
+    assert_eq!(Process::start(&disk, &MODEL, config).unwrap().get_height(), 48);
+}
+
+#[test]
+fn an_interrupted_rotation_continues_at_its_own_height() {
+    let config = list_configs(&MODEL)[0].clone();
+    let disk = prepare_disk(0, &config, 36);
+    let process = Process::start(&disk, &MODEL, config).unwrap();
+    disk.remove_file(
+        &process.directory.get_segments().get_segment_path(SegmentId { table: 1, index: 0 }, 36),
+    );
+    process.run_blocks(48, SteppedStore::publish_snapshot).unwrap();
+    process.stepped.finish_snapshot().unwrap();
+    assert_eq!(process.list_file_heights(), [18, 36]);
+}

@@ -68,7 +68,11 @@ fn the_last_two_snapshots_are_kept_with_valid_sidecars() {
         node.store.maintain_segments().unwrap();
     }
     let stored = node.directory.list_snapshots().unwrap();
-    assert_eq!(stored.len(), 2);
+    let count_segments =
+        |stored: &StoredSnapshot| segments::Manifest::read(&stored.path).unwrap().list_segments().len();
+    // Two manifests, two sidecars, the batch between them, and two generations.
+    let expected = 5 + count_segments(&stored[0]) + count_segments(&stored[1]);
+    assert_eq!(std::fs::read_dir(path.path().join("snapshots")).unwrap().count(), expected);
     for (stored, height) in stored.iter().zip([150, 90]) {
         assert_eq!(Snapshot::read(&stored.path), Ok(model.build_snapshot(height)));
         // The block's `confirmed_id` is 2 blocks below it, the tower has 32, and 20 slots hold 10.

@@ -405,7 +405,8 @@ fn a_replay_from_the_genesis_reads_a_repaired_block_from_the_history() {
     }
     archive.assert_has_payments(&network);
     let last_height = archive.wait_until_status(&network, |_| true).confirmed_height;
-    assert!(archive.read_log().contains("history repaired"));
+    // The blocks are readable before they are durable, which this line follows.
+    archive.wait_until_status(&network, |_| archive.read_log().contains("history repaired"));
     archive.kill_process();
     network.cluster.kill_all().unwrap();
 

@@ -67,10 +67,15 @@ impl Process<'_> {
     fn check_nothing_to_free(&mut self) -> Result<()> {
         let heights = self.directory.list_snapshot_heights()?;
         let files = self.directory.get_segments().list_files()?;
-        let count_files = |segment| files.segments.iter().filter(|entry| entry.0 == segment).count();
+        let is_generation = |height: &&u64| {
+            segments::Manifest::read(&self.directory.get_snapshot_path(**height)).is_ok_and(|manifest| {
+                manifest.list_segments().iter().all(|segment| files.segments.contains(&(*segment, **height)))
+            })
+        };
+        let height = heights.iter().find(is_generation).copied().unwrap_or(0);
         assert!(
-            files.segments.is_empty() || files.segments.iter().any(|entry| count_files(entry.0) == 1),
-            "the start waits with two generations: {files:?}"
+            heights.iter().chain(files.segments.iter().map(|entry| &entry.1)).all(|other| *other >= height),
+            "the start waits with files below the generation at height {height}: {files:?}"
         );
         let Simulation { config, objects, .. } = &*self.simulation;
         if let (Some(retention_blocks), false, None) =
