@@ -248,7 +248,10 @@ fn an_archive_survives_kills_and_damage_and_outlives_the_validators() {
     network.confirm_payments(1);
     archive.assert_has_payments(&network);
     // The blocks are readable before they are durable, which this line follows.
-    archive.wait_until_status(&network, |_| archive.read_log().contains("history repaired"));
+    let log_path = archive.get_path("log");
+    archive.wait_until_status(&network, |_| {
+        std::fs::read_to_string(&log_path).unwrap().contains("history repaired")
+    });
 
     network.cluster.kill_all().unwrap();
     let stored = archive.wait_until_status(&network, |status| status.node.readiness == Readiness::CatchingUp);

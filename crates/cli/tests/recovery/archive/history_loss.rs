@@ -406,7 +406,10 @@ fn a_replay_from_the_genesis_reads_a_repaired_block_from_the_history() {
     archive.assert_has_payments(&network);
     let last_height = archive.wait_until_status(&network, |_| true).confirmed_height;
     // The blocks are readable before they are durable, which this line follows.
-    archive.wait_until_status(&network, |_| archive.read_log().contains("history repaired"));
+    let log_path = archive.get_path("log");
+    archive.wait_until_status(&network, |_| {
+        std::fs::read_to_string(&log_path).unwrap().contains("history repaired")
+    });
     archive.kill_process();
     network.cluster.kill_all().unwrap();
 
