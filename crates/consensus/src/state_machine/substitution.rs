@@ -152,9 +152,13 @@ impl Core {
         }
     }
 
-    /// Repeats our announcements to a `peer` that has restarted.
+    /// Repeats our announcements to a `peer` that has restarted. It omits the superseded ones, because one that arrived
+    /// late would override its successors.
     pub(super) fn resend_suspicions(&mut self, peer: ValidatorId) {
-        for suspicion in self.substitution.table.list_announcements(self.config.validator) {
+        let announcements = self.substitution.table.list_announcements(self.config.validator);
+        let started_count =
+            announcements.partition_point(|suspicion| suspicion.first_window <= self.state.get_window());
+        for suspicion in announcements.into_iter().skip(started_count.saturating_sub(1)) {
             self.outputs.send_message(peer, Message::Suspicion(suspicion));
         }
     }
