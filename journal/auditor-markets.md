@@ -33,3 +33,15 @@ The serial thread still lists and hashes the small tables, and waits while other
 The second row's parts were not timed apart. Moving the work explains the serial column. In the profiles, the hashing kernel fell from about 1.7 µs to 0.4: a small table's 13 levels above its top were single compressions.
 
 What remains on the other threads is mostly cache misses in the copy. The summaries were their largest part, at 14%.
+
+On an idle EPYC VM of 32 cores, three alternating runs of 59584aa8 (before) and c04d71e5 (after):
+
+| | Before | After |
+| --- | --- | --- |
+| `benchmark_pipeline markets`, tx/s | 242,000 to 264,000 | 610,000 to 662,000 |
+| Its serial thread, CPU µs | 3.3 to 3.5 | 1.1 to 1.2 |
+| `mesa bench --local 4 --workload many-markets --rate 250000 --seconds 6`, confirmed of 1.8M | 0.99M to 1.16M | **0.81M to 0.89M** |
+| Its timeouts | 81 to 8,728 | 1 to 5 |
+| Its CPU µs per transaction | 50 to 56 | 45 to 46 |
+
+**The network misses the target**, and refuses about half of that load. The auditor alone runs at twice the offered mean rate, but a burst offers 750,000 tx/s. Why fewer transactions confirm than before was not found: the two commits also differ in other crates, and the validators were not profiled.

@@ -31,3 +31,13 @@ The 16 shards have different sizes, because equal ones all grow in the same bloc
 Plain transfers, five runs of each build side by side: execution took 1.58 to 1.67 µs on all threads in 0.5.0, and 1.59 to 1.70 with version 7. Decoding rose from 0.117 to 0.127 µs, which is 0.6% of the sum.
 
 At the default capacity of 2^23 records the auditor holds about 0.9 GiB (computed): 512 MiB of records, 85 of their tree, 115 of the index, 170 of fingerprints and 45 of pages.
+
+On an idle EPYC VM of 32 cores, three alternating runs of the first row's build (59584aa8) and the last row's (c04d71e5):
+
+| Elapsed rate per second | Before | After |
+| --- | --- | --- |
+| Single payments with ids | 487,000 to 563,000 | 768,000 to 817,000 |
+| Batch payments with ids | 584,000 to 652,000 | 1,083,000 to 1,147,000 |
+| Plain transfers | 753,000 to 862,000 | 679,000 to 923,000 |
+
+The plain transfers vary too much between runs to resolve 2%.
