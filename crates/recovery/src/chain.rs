@@ -120,8 +120,17 @@ impl RecoveredChain {
     }
 }
 
+/// Unlocks on drop. Closing does not while a child that another thread has forked holds a copy of the descriptor.
+pub(crate) struct SourceLock(File);
+
+impl Drop for SourceLock {
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}
+
 /// Checks that `path` is a data directory that no node uses, and keeps nodes from opening it.
-pub(crate) fn lock_source(path: &Path) -> Result<Option<File>> {
+pub(crate) fn lock_source(path: &Path) -> Result<Option<SourceLock>> {
     let mut entries = path.read_dir().with_context(|| format!("cannot read source {}", path.display()))?;
     ensure!(
         entries.next().is_none()
@@ -137,7 +146,7 @@ pub(crate) fn lock_source(path: &Path) -> Result<Option<File>> {
     lock.try_lock_shared().with_context(|| {
         format!("cannot lock {}; stop every node whose data directory is a source", path.display())
     })?;
-    Ok(Some(lock))
+    Ok(Some(SourceLock(lock)))
 }
 
 pub(crate) fn recover_chain(replayer: &Replayer<'_>, request: &ChainRequest<'_>) -> Result<RecoveredChain> {
@@ -510,5 +519,25 @@ impl<'a> Search<'a> {
             log_owners,
             disputed_transactions: Vec::new(),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mesa_storage::{BlockLog, DataDirectory, StorageError};
+    use mesa_types::ChainId;
+
+    use super::lock_source;
+
+    #[test]
+    fn a_source_is_unlocked_despite_a_copy_of_the_descriptor() {
+        let root = tempfile::tempdir().unwrap();
+        let open_directory = || DataDirectory::open(root.path(), ChainId([1; 32]));
+        BlockLog::initialize(&open_directory().unwrap()).unwrap();
+        let lock = lock_source(root.path()).unwrap().unwrap();
+        let _inherited_file = lock.0.try_clone().unwrap();
+        assert!(matches!(open_directory(), Err(StorageError::Locked { .. })));
+        drop(lock);
+        open_directory().unwrap();
     }
 }
