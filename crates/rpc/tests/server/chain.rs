@@ -7,12 +7,15 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use mesa_api::NodeStatus;
 use mesa_auditor::Auditor;
+use mesa_auditor::segments::StateUpdate;
 use mesa_crypto::{Committee, SigningKey, ValidatorKeys};
 use mesa_executor::{Executor, MaskedStates, PreparedBlock, Strategy};
 use mesa_rpc::{Admission, Node, PendingStatus, Refusal, RpcConfig, RpcServer, Unavailable};
 use mesa_served_check::{Feed, Mismatch, Reference};
+use mesa_storage::segments::{Manifest, Page};
 use mesa_storage::{
-    BlockLog, ChainStore, DataDirectory, ReadLevel, Snapshot, SnapshotHeader, StoreConfig, StoreHooks,
+    BlockLog, ChainStore, DataDirectory, ReadLevel, Snapshot, SnapshotHeader, StateAuditor, StoreConfig,
+    StoreHooks,
 };
 use mesa_types::masked_state::MaskedState;
 use mesa_types::state::{
@@ -68,6 +71,20 @@ pub struct Controls {
     pub genesis_nonce: u64,
 }
 
+/// The auditor's updates by height, from which the store writes its snapshots.
+#[derive(Default)]
+struct AuditedUpdates(Mutex<BTreeMap<u64, StateUpdate>>);
+
+impl StateAuditor for AuditedUpdates {
+    fn take_update(&self, height: u64, _: &BlockResult) -> Option<StateUpdate> {
+        self.0.lock().remove(&height)
+    }
+
+    fn export_page(&self, _: Page, _: &mut [u8]) -> u64 {
+        unreachable!("no test corrupts a segment")
+    }
+}
+
 pub struct TestChain {
     pub genesis: Genesis,
     pub chain_id: ChainId,
@@ -81,6 +98,8 @@ pub struct TestChain {
     executor: Mutex<Executor>,
     masked_states: Arc<MaskedStates>,
     pub auditor: Mutex<Auditor>,
+    /// `None` if the store prunes nothing, and so needs no snapshot.
+    updates: Option<Arc<AuditedUpdates>>,
     pub feed: Arc<Feed>,
     genesis_account_count: u32,
     committee: Committee,
@@ -246,8 +265,15 @@ impl TestChain {
         let auditor = Auditor::load_snapshot_file(&snapshot_path).unwrap();
         let mismatches = Arc::<Mutex<Vec<_>>>::default();
         let reported = mismatches.clone();
-        let store_config =
-            StoreConfig { block_time_rule: mesa_storage::BlockTimeRule::new(&genesis), ..store_config };
+        let updates = store_config.history_retention_blocks.map(|_| Arc::<AuditedUpdates>::default());
+        if updates.is_some() {
+            directory.import_snapshot(&snapshot_path, None, Manifest::verify).unwrap();
+        }
+        let store_config = StoreConfig {
+            block_time_rule: mesa_storage::BlockTimeRule::new(&genesis),
+            auditor: updates.clone().map(|updates| updates as _),
+            ..store_config
+        };
         let hooks = StoreHooks { verify_snapshot: Box::new(|_| Ok(())), handle_event: Box::new(drop) };
         let store =
             ChainStore::open(&directory, log.get_reader(), snapshot, None, store_config, hooks).unwrap();
@@ -265,6 +291,7 @@ impl TestChain {
             masked_states: executor.get_masked_states(),
             executor: executor.into(),
             auditor: auditor.into(),
+            updates,
             feed: Feed::from_reference(reference.clone(), false),
             reference,
             mismatches,
@@ -335,6 +362,9 @@ impl TestChain {
         let verdicts = vec![true; block.get_entry_count()];
         let checked = auditor.get_checker().check_block_with_verdicts(&header.encode(), payload, &verdicts);
         let result = Arc::new(auditor.execute_block(&checked.unwrap()).unwrap());
+        if let Some(updates) = &self.updates {
+            updates.0.lock().insert(header.height, result.get_state_update());
+        }
         self.feed.observe_block(&auditor, &header.encode(), payload.clone(), result.clone());
         self.feed.confirm_block(result.block_id, header.height, result.result_hash);
         auditor.finalize_block(&result.block_id).unwrap();

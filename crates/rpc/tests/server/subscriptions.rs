@@ -217,8 +217,8 @@ async fn order_events_are_complete_and_ordered_across_a_failover() {
     for taker_order_id in ["1", "2", "4", "8"] {
         let notification = receive_change(&mut trades).await;
         assert_eq!(json!(notification.update)["trades"][0]["takerOrderId"], taker_order_id);
-        let block =
-            client.call(&mesa_api::methods::GetBlock { height: Some(notification.context.height) }).await;
+        let method = mesa_api::methods::GetBlock { height: Some(notification.context.height) };
+        let block = client.read(&method, ReadOptions::CONFIRMED).await;
         assert_eq!(notification.timestamp_ms, Some(block.unwrap().value.timestamp_ms));
     }
 }
