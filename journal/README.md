@@ -21,6 +21,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Priorities and hand-overs of the signature checks](thread-wake-ups.md)
 - [The figures of version 0.3.0](figures-of-0.3.0.md)
 - [What the fixes after 0.4.0 cost](cost-of-the-bug-fixes.md)
+- [Running the benchmark on real hosts](benchmark-on-real-hosts.md)
 
 ## Consensus
 
@@ -53,6 +54,10 @@ Each entry records one decision: the problem, the options with their measurement
 - [Cancels and quotes before takers](maker-priority.md)
 - [The overlay for thousands of validators](overlay.md)
 - [5,000 tx/s on 3,000 validators](overlay-shards.md)
+- [A backlog waits before admission, and is refused there](overload.md)
+- [Leaders pack what a quorum can execute](execution-throttle.md)
+- [A wallet's backlog counts as a few skips](packer-skip-budget.md)
+- [The mempool's wallet table is sparse](sparse-wallet-table.md)
 
 ## Execution
 
@@ -65,6 +70,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Signature verification](signature-verification.md)
 - [Verification on arrival](verification-on-arrival.md)
 - [Dividing the signature checks](signature-division.md)
+- [Payment logs in the primary executor](payment-log-index.md)
 
 ## The guard and the auditor
 
@@ -79,6 +85,10 @@ Each entry records one decision: the problem, the options with their measurement
 - [The completeness of a history page](page-completeness.md)
 - [Planted bugs between the executors and the screen](planted-bugs.md)
 - [Ten rare bugs against the checks before sending](rare-planted-bugs.md)
+- [Many markets in the auditor](auditor-markets.md)
+- [Payment ids in the auditor](auditor-payment-ids.md)
+- [The invariant scan without a record per wallet](auditor-scan.md)
+- [The served check keeps sums instead of a copy](record-sums.md)
 
 ## Ledger rules
 
@@ -89,6 +99,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Operators approve a rules version](rules-approval.md)
 - [Batches, card holds and cancel-only markets](batches.md)
 - [The hold fee](hold-fee.md)
+- [Rules version 7: payment ids, deadlines, acceptance and capacities](rules-version-7.md)
 
 ## Storage and history
 
@@ -102,6 +113,8 @@ Each entry records one decision: the problem, the options with their measurement
 - [Stored data that is zeroed, deleted or another node's](storage-identity.md)
 - [A full disk ends no validator](full-disk.md)
 - [The disk growth of an idle validator](idle-growth.md)
+- [Segments and a change log](segments.md)
+- [State sync fetches one verified segment at a time](state-sync-by-segments.md)
 
 ## Serving clients
 
@@ -115,6 +128,8 @@ Each entry records one decision: the problem, the options with their measurement
 - [A wallet's order events](order-events.md)
 - [The postings feed](postings.md)
 - [Balances at one height](past-balances.md)
+- [TLS in the nodes](tls-in-the-nodes.md)
+- [Hiding nonces and guardians](private-nonces.md)
 
 ## Clients and commands
 
@@ -131,6 +146,9 @@ Each entry records one decision: the problem, the options with their measurement
 - [Commands accept only what they understand or can verify](understood-input.md)
 - [Values of later versions in clients](later-versions.md)
 - [Clients across a disaster recovery](successor-clients.md)
+- [The commands pin a chain on first use](chain-pins.md)
+- [Clients on real networks](clients-on-real-networks.md)
+- [A payout needs its total](control-totals.md)
 
 ## Operations
 
@@ -143,6 +161,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Returning validators](returning-validators.md)
 - [What the code assumes about its libraries and the operating system](library-assumptions.md)
 - [The length of the manual](manual-length.md)
+- [A quick start that builds in four minutes](quick-build.md)
 
 ## Testing
 

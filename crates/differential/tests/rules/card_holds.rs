@@ -2,8 +2,9 @@
 
 use mesa_differential::{INITIAL_BALANCE, Signing, get_account, get_key};
 use mesa_executor::Strategy;
+use mesa_types::block::LATEST_RULES_VERSION;
 use mesa_types::limits::MAX_HOLD_LIFETIME_SLOTS;
-use mesa_types::{Code, Event, Instruction, Reference, Slot};
+use mesa_types::{Code, Event, Instruction, Leg, Reference, Slot};
 
 use crate::support::*;
 
@@ -69,6 +70,22 @@ fn from_version_7_a_code_does_not_tell_other_wallets_whether_a_hold_exists() {
             [build_extension(1, 0), build_capture(1), Instruction::VoidHold { from, to, hold_id }];
         assert_codes(&mut pair, instructions.map(|instruction| (3, instruction, expected)));
     }
+}
+
+#[test]
+#[should_panic(expected = "UnknownHold")]
+fn known_issue_code_reveals_another_wallets_hold() {
+    let mut pair = start_pair_under(LATEST_RULES_VERSION, |_| {});
+    assert_codes(&mut pair, [(3, build_capture(1), Code::NotAuthorized)]);
+}
+
+#[test]
+#[should_panic(expected = "Malformed")]
+fn known_issue_nodes_accept_no_deadline_in_block_time() {
+    let mut pair = start_pair_under(LATEST_RULES_VERSION, |_| {});
+    let leg = Leg { from: get_account(1, 1), to: get_account(2, 1), amount: 1 };
+    let instruction = Instruction::PlaceTimedHold { leg, deadline_ms: 0, reference: Reference::default() };
+    assert_codes(&mut pair, [(1, instruction, Code::HoldExpired)]);
 }
 
 #[test]
