@@ -7,6 +7,7 @@ Each entry records one decision: the problem, the options with their measurement
 ## Measurements
 
 - [Where the time goes](where-the-time-goes.md)
+- [The first measurement after segments and overload control](first-measurement-after-segments.md)
 - [The baseline](baseline.md)
 - [Following the bottleneck on 40 machines](speed.md)
 - [Toward 500,000 tx/s and a p99 of 40 ms](top-rate.md)

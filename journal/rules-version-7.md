@@ -70,3 +70,7 @@ A tester found that `void_hold` answered `not_authorized` for another wallet's l
 Not bounded by a capacity: trade sequences, of which a wallet has one, and resting orders, whose limit of 250,000 per market allows 12 GB of records in 1,024 markets.
 
 The extension tables hash into the root of the holds, which no released client opens. Their proofs of wallets, accounts, markets and validator sets therefore keep working.
+
+## Set proofs (open)
+
+A set proof opens the whole state commitment, so it shows the roots of small tables, which a reader can guess. No mask on a node can prevent that, because the proof must reach the voted hash. Hashing `set_hash` outside the rest of the state would change every other proof. The smallest rule found so far applies only to a block that schedules a set: its `receipts_hash` becomes `H("mesa-receipts-set" || the receipts' root || set_hash)`, and a set proof opens that. It is not specified yet.
