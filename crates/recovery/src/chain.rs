@@ -15,6 +15,7 @@ use mesa_storage::salvage::{SalvagedItem, salvage_snapshots};
 use mesa_storage::{BlockTimeRule, Snapshot, SnapshotHeader};
 use mesa_types::predecessor::Predecessor;
 use mesa_types::{BlockId, Genesis, PublicKey, ScheduledSet, Slot, ValidatorId};
+use mesa_validator::FileLock;
 use mesa_validator::retirement::LogOwners;
 
 use crate::evidence::Evidence;
@@ -120,17 +121,8 @@ impl RecoveredChain {
     }
 }
 
-/// Unlocks on drop. Closing does not while a child that another thread has forked holds a copy of the descriptor.
-pub(crate) struct SourceLock(File);
-
-impl Drop for SourceLock {
-    fn drop(&mut self) {
-        let _ = self.0.unlock();
-    }
-}
-
 /// Checks that `path` is a data directory that no node uses, and keeps nodes from opening it.
-pub(crate) fn lock_source(path: &Path) -> Result<Option<SourceLock>> {
+pub(crate) fn lock_source(path: &Path) -> Result<Option<FileLock>> {
     let mut entries = path.read_dir().with_context(|| format!("cannot read source {}", path.display()))?;
     ensure!(
         entries.next().is_none()
@@ -146,7 +138,7 @@ pub(crate) fn lock_source(path: &Path) -> Result<Option<SourceLock>> {
     lock.try_lock_shared().with_context(|| {
         format!("cannot lock {}; stop every node whose data directory is a source", path.display())
     })?;
-    Ok(Some(SourceLock(lock)))
+    Ok(Some(FileLock(lock)))
 }
 
 pub(crate) fn recover_chain(replayer: &Replayer<'_>, request: &ChainRequest<'_>) -> Result<RecoveredChain> {

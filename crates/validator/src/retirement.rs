@@ -38,7 +38,7 @@ struct RecordFields {
 pub struct RetirementRecord {
     path: PathBuf,
     fields: RecordFields,
-    _locked_key_file: Option<File>,
+    _locked_key_file: Option<crate::FileLock>,
 }
 
 impl RetirementRecord {
@@ -48,7 +48,7 @@ impl RetirementRecord {
         file.try_lock().with_context(|| {
             format!("cannot lock {}; stop every validator that uses it", key_file.display())
         })?;
-        Ok(Self { _locked_key_file: Some(file), ..Self::read(key_file)? })
+        Ok(Self { _locked_key_file: Some(crate::FileLock(file)), ..Self::read(key_file)? })
     }
 
     /// Reads `KEY_FILE.retirements`. Only an absent file means that nothing is retired.
