@@ -16,4 +16,10 @@ Found by reading:
 - A rotation replaces segments before the invariant scan's verdict. A state above 2 GiB has no earlier copy by then.
 - A replacement in place withdraws the node's own manifests before the new state is complete.
 
-`consecutive_servers_cannot_stall_a_catch_up` failed at one commit, where the catch-up beside 13 stalling servers took over its 1,000 ms. It passes at later ones, which did not address it, so that bound has little margin. Two tests of `failover::real_networks`, whose timeouts are 1.5 and 3 s, failed once at a load average of 600.
+`consecutive_servers_cannot_stall_a_catch_up` failed at one commit, where the catch-up beside 13 stalling servers took over its 1,000 ms. It passes at later ones, which did not address it, so that bound has little margin.
+
+## Tests that fail on starved cores
+
+`queued_reads_do_not_time_out` failed in both runs that shared the machine with a second test suite, and in neither of the other two. One of its 12,000 reads got no response within 3 s. Three copies on two cores beside six busy loops reproduce that, and on one core they do not. Two guesses did not help, and were dropped: pacing the test's link against the clock, and exempting calls from tokio's cooperative budget. The next one is that a starved node with several threads answers one read far out of order.
+
+`known_issue_node_gives_a_hold_the_amount_of_a_row` missed its expected failure in the same two runs, probably because the client left the slow, lying proxy. `download_may_take_longer_than_the_request_timeout_unless_it_trickles` failed in one of them.
