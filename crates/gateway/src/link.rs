@@ -15,6 +15,8 @@ const REQUEST_CAPACITY: usize = 64;
 const EVENT_CAPACITY: usize = 64;
 /// The minimum time between the starts of two connections of a link.
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(500);
+/// The same after a sync reply. A download takes a request per segment, and must end before its source drops that height.
+const SYNC_RECONNECT_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The index of a link, with its message, or with `None` if its connection has ended.
 pub(crate) type LinkEvent = (usize, Option<FeedMessage>);
@@ -57,13 +59,14 @@ pub(crate) fn start_verified_links<'a>(
         let ((link, mut requests), events, address) = (Link::new(), sender.clone(), address.to_owned());
         runtime.spawn(async move {
             while let Some(request) = requests.recv().await {
-                let start_time = tokio::time::Instant::now();
+                let (start_time, mut interval) = (tokio::time::Instant::now(), RECONNECT_INTERVAL);
                 let Err(error) = run_connection(
                     (&address, validator),
                     request,
                     &mut requests,
                     (index, &events),
                     idle_timeout,
+                    &mut interval,
                 )
                 .await;
                 tracing::debug!(
@@ -71,7 +74,7 @@ pub(crate) fn start_verified_links<'a>(
                     "a feed connection has ended: {error:#}"
                 );
                 events.send((index, None)).await.ok();
-                tokio::time::sleep_until(start_time + RECONNECT_INTERVAL).await;
+                tokio::time::sleep_until(start_time + interval).await;
             }
         });
         link
@@ -95,6 +98,7 @@ async fn run_connection(
     requests: &mut mpsc::Receiver<FeedRequest>,
     (index, events): (usize, &mpsc::Sender<LinkEvent>),
     idle_timeout: Duration,
+    reconnect_interval: &mut Duration,
 ) -> anyhow::Result<std::convert::Infallible> {
     let (mut writer, reader) = mesa_client::connect_websocket(&build_feed_url(address)).await?.split();
     let write_requests = async {
@@ -119,7 +123,11 @@ async fn run_connection(
                 tokio::time::timeout(idle_timeout, reader.next()).await?.context("the node closed it")??;
             if !message.is_ping() && !message.is_pong() {
                 ensure!(message.is_binary(), "the node has closed it, or is of a release without a feed");
-                events.send((index, Some(decode_message(&message.into_data())?))).await?;
+                let message = decode_message(&message.into_data())?;
+                if matches!(message, FeedMessage::Sync(_)) {
+                    *reconnect_interval = SYNC_RECONNECT_INTERVAL;
+                }
+                events.send((index, Some(message))).await?;
             }
         }
     };
