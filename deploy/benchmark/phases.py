@@ -82,11 +82,13 @@ class HostRun:
         options = ["--output=json", f"--tls-ca={self.identity_directory}/tls/ca.pem", f"--access-key={key_path}"]
         return list(map(str, [self.read_settings()["mesa"], *arguments, *options]))
 
-    def write_genesis(self, directory: Path, hosts: list[Host], *options: str) -> None:
+    def write_genesis(self, directory: Path, hosts: list[Host], *options: str) -> str:
+        """Returns the chain id."""
         arguments = self.arguments
         command = [arguments.mesa, "genesis", "--data-dir", directory, "--hosts", ",".join(host.name for host in hosts)]
         command += [f"--seed={arguments.seed}", f"--base-port={arguments.base_port}", "--rpc-bind=0.0.0.0", "--tls"]
-        subprocess.run([*command, "--allow-dominant-stake", *options], check=True)
+        command += ["--allow-dominant-stake", "--output=json", *options]
+        return json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)["chain_id"]
 
     def prepare_files(self) -> None:
         arguments = self.arguments
@@ -113,14 +115,27 @@ class HostRun:
             options += [f"--host-index={self.identity_index}", *(f"--tuning={setting}" for setting in tuning)]
         else:
             options += ["--public-only"]
-        if self.host.role != "load":
-            self.write_genesis(self.chain_directory, validators, *options)
+        chain_id = "" if self.host.role == "load" else self.write_genesis(self.chain_directory, validators, *options)
         self.outcomes_path.parent.mkdir(exist_ok=True)
         mesa_path = Path(shutil.which(arguments.mesa) or arguments.mesa).resolve()
         settings = {"mesa": str(mesa_path), "base_port": arguments.base_port, "state_options": state_options}
         write_json(self.directory / "settings.json", settings)
         if self.host.role == "gateway":
             self.write_gateway_config(tuning)
+        if self.host.role in NODE_ROLES and arguments.block_directory is not None:
+            self.move_blocks(arguments.block_directory.resolve(), chain_id)
+
+    def move_blocks(self, block_directory: Path, chain_id: str) -> None:
+        """Selects the second volume, and moves there the empty log and history that a validator's genesis has written."""
+        config_path = self.get_config_path()
+        config_path.write_text(f"block_directory = {json.dumps(str(block_directory))}\n{config_path.read_text()}")
+        if self.host.role == "validator":
+            for name in ("log", "history"):
+                shutil.move(config_path.parent / "data" / name, block_directory / chain_id / name)
+
+    def get_config_path(self) -> Path:
+        is_gateway = self.host.role == "gateway"
+        return self.chain_directory / ("gateway.toml" if is_gateway else f"validator-{self.identity_index}/config.toml")
 
     def write_gateway_config(self, tuning: list[str]) -> None:
         values = {
@@ -137,7 +152,7 @@ class HostRun:
         lines = [f"{key} = {json.dumps(value)}" for key, value in values.items()]
         # As in `mesa genesis --tuning`, a word needs no quotes.
         lines += ["tuning." + re.sub(r"=(?!true$|false$)([a-z][\w-]*)$", r'="\1"', setting) for setting in tuning]
-        (self.chain_directory / "gateway.toml").write_text("\n".join(lines) + "\n")
+        self.get_config_path().write_text("\n".join(lines) + "\n")
 
     def is_serving(self, host_name: str) -> bool:
         return request_path(host_name, self.get_monitoring_port(), "/health/serving") is not None
@@ -149,10 +164,9 @@ class HostRun:
         if self.host.role == "load":
             return True
         if self.host.role == "validator":
-            config_path = self.chain_directory / f"validator-{self.identity_index}/config.toml"
-            command = [self.read_settings()["mesa"], "validator", "--config", config_path]
+            command = [self.read_settings()["mesa"], "validator", "--config", self.get_config_path()]
         elif self.host.role == "gateway":
-            command = self.build_client_command("gateway", "--config", self.chain_directory / "gateway.toml")
+            command = self.build_client_command("gateway", "--config", self.get_config_path())
         elif wait_until(lambda: any(self.is_serving(host.name) for host in nodes), timeout_s):
             command = self.build_client_command(
                 "bench-check",

@@ -47,6 +47,7 @@ def build_parser() -> argparse.ArgumentParser:
     prepare.add_argument("--accounts", type=int, default=400_000_000)
     prepare.add_argument("--markets", type=int, default=1_000)
     prepare.add_argument("--base-port", type=int, default=8900, help="each host listens on it and the next two")
+    prepare.add_argument("--block-directory", type=Path, help="an existing directory for the block log and the history")
     prepare.add_argument("--chain", action="append", default=[], metavar="KEY=VALUE", help="a chain parameter")
     prepare.add_argument(
         "--tuning", action="append", default=[], metavar="KEY=VALUE", help="a TOML setting of validators and gateways"
