@@ -10,6 +10,10 @@ pub const MAX_BATCH_CALLS: usize = 100;
 pub const MAX_BATCH_TRANSACTIONS: usize = 2048;
 /// The maximum number of ids in one request, and of items in one page.
 pub const MAX_PAGE_ITEMS: usize = 1000;
+/// The maximum number of ids in one `getPayments`.
+pub const MAX_LOOKUP_PAYMENT_IDS: usize = 4096;
+/// The maximum number of records in one `getPaymentRecords`.
+pub const MAX_PAGE_PAYMENT_RECORDS: usize = 16_384;
 /// A page of `getPostings` takes no further receipt once it has this many rows.
 pub const MAX_PAGE_POSTINGS: usize = 20_000;
 /// `getRawBlocks` adds no block to a response that has reached this many bytes before base64.
