@@ -267,7 +267,7 @@ fn signing_vectors_match_the_encoder() {
     let chain_id = ChainId(Hash::digest(&[b"mesa test vectors"]).0);
     let derive_key = |wallet: WalletId| SigningKey::from_seed([wallet.0 as u8; 32]);
     let vectors = (0..).zip(list_instructions()).map(|(nonce, (instruction, fields))| {
-        let envelope = Envelope { wallet: WalletId(1), nonce, expiry_slot: Slot(1500), fee: 1, fee_account: AccountId(3) };
+        let envelope = Envelope { wallet: WalletId(1), nonce, expiry: Slot(1500).into(), fee: 1, fee_account: AccountId(3) };
         let cosigners = matches!(instruction, Instruction::Settle { .. }).then_some(WalletId(2));
         let mut body = TransactionBody::new(envelope, ShortList::try_from_iter(cosigners).unwrap(), instruction);
         let client_fields = mesa_types::transaction::ClientFields { salt: 70_000, reserved_nonce_count: 0 };

@@ -144,7 +144,7 @@ async fn add_customers(client: &Client, customer_count: u32, layout: StateLayout
         let envelope = Envelope {
             wallet: *wallet,
             nonce: 0,
-            expiry_slot: Slot(1 << 40),
+            expiry: Slot(1 << 40).into(),
             fee: 1000 * genesis.min_fee,
             fee_account,
         };

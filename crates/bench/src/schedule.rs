@@ -91,7 +91,7 @@ impl SigningContext {
         let slot = Slot(self.first_slot.0 + time_us / 1_000 / self.slot_duration_ms);
         let (instruction, cosigners) = operation.build_instruction(&self.layout, slot)?;
         let fee_account = self.layout.get_fee_account(wallet);
-        let envelope = Envelope { wallet, nonce, expiry_slot: Slot(u64::MAX), fee: 0, fee_account };
+        let envelope = Envelope { wallet, nonce, expiry: Slot(u64::MAX).into(), fee: 0, fee_account };
         let batch_payment_count = instruction.get_payments().len() as u8;
         let (id, bytes) = (self.build_body(envelope, cosigners, instruction))
             .encode_signed(&self.chain_id, |signer, id| keys.get_key(signer).authorize_transaction(id));

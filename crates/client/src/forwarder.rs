@@ -194,8 +194,12 @@ impl Forwarder {
         if state.router.get_statistics().pending_count + state.events.len() >= self.0.options.capacity {
             return Err(RpcError::from_full_queue("the forwarding queue", RETRY_AFTER_MS));
         }
-        let index =
-            state.router.submit_transaction(envelope.get_sequence(), envelope.nonce, (tag, bytes), now);
+        let index = state.router.submit_transaction(
+            envelope.get_permanent_sequence(),
+            envelope.nonce,
+            (tag, bytes),
+            now,
+        );
         drop(state);
         if let Some(index) = index {
             self.0.batch_signals[index].notify_one();

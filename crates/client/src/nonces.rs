@@ -105,7 +105,7 @@ impl NonceTracker {
     ) {
         let mut candidates = self.live.get_mut(&transaction.envelope.nonce).into_iter().flatten();
         if let Some(live) = candidates.find(|live| live.id.is_none()) {
-            (live.id, live.expiry_slot) = (Some(transaction.id), transaction.envelope.expiry_slot);
+            (live.id, live.expiry_slot) = (Some(transaction.id), transaction.envelope.expiry.get_last_slot());
             live.storage_deadline = Some(storage_deadline);
             live.retention = Some((transaction.bytes.clone(), retention_deadline));
         }
@@ -147,7 +147,7 @@ impl NonceTracker {
         let index = list.iter().position(|live| live.id == id).unwrap_or(list.len());
         let is_new = index == list.len();
         if is_new {
-            let expiry_slot = transaction.envelope.expiry_slot;
+            let expiry_slot = transaction.envelope.expiry.get_last_slot();
             list.push(LiveTransaction { id, expiry_slot, ..Default::default() });
         }
         Some((&mut list[index], is_new))
@@ -184,7 +184,7 @@ impl NonceTracker {
             None => {}
         }
         if outcome == Some(&Outcome::Expired) {
-            self.expired_slot = self.expired_slot.max(Some(transaction.envelope.expiry_slot));
+            self.expired_slot = self.expired_slot.max(Some(transaction.envelope.expiry.get_last_slot()));
         }
         let Some(list) = self.live.get_mut(&nonce) else { return };
         list.retain_mut(|live| {

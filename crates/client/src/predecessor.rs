@@ -137,13 +137,14 @@ impl Client {
         transactions: &[SignedTransaction],
     ) -> Result<Vec<Resolution>, ClientError> {
         let mut next_nonces = BTreeMap::new();
-        for sequence in
-            BTreeSet::from_iter(transactions.iter().map(|transaction| transaction.envelope.get_sequence()))
-        {
+        for sequence in BTreeSet::from_iter(
+            transactions.iter().map(|transaction| transaction.envelope.get_permanent_sequence()),
+        ) {
             next_nonces.insert(sequence, self.prove_final_nonce(sequence, transactions).await?);
         }
         let find_expiry = |transaction: &SignedTransaction| {
-            let Response { context, value: next_nonce } = &next_nonces[&transaction.envelope.get_sequence()];
+            let Response { context, value: next_nonce } =
+                &next_nonces[&transaction.envelope.get_permanent_sequence()];
             (*next_nonce <= transaction.envelope.nonce).then_some(Resolution::Expired(*context))
         };
         let mut resolutions = Vec::with_capacity(transactions.len());
@@ -230,7 +231,7 @@ impl Client {
         transactions: &[SignedTransaction],
     ) -> Result<Response<u64>, ClientError> {
         let Response { context, value: wallet } = self.get_verified_final_wallet(sequence.wallet).await?;
-        let Some(wallet) = wallet.filter(|_| sequence.is_trade) else {
+        let Some(wallet) = wallet.filter(|_| sequence.is_trade()) else {
             return Ok(Response { context, value: wallet.map_or(0, |wallet| wallet.nonce) });
         };
         let is_pending_revocation = |transaction: &SignedTransaction| {
@@ -239,7 +240,7 @@ impl Client {
             })
         };
         let mut own_transactions =
-            transactions.iter().filter(|item| item.envelope.get_sequence() == sequence);
+            transactions.iter().filter(|item| item.envelope.get_permanent_sequence() == sequence);
         let accepts_absence =
             !self.get_options().requires_proofs || own_transactions.all(is_pending_revocation);
         self.retry_verified_call(|connection| async move {

@@ -338,7 +338,7 @@ impl Client {
         let Response { context, value: ProvenWallet { record, trade_sequence, .. } } =
             self.read_proven_wallet(&connection, sequence.wallet, account, options).await?;
         let value =
-            if sequence.is_trade { trade_sequence.map(|proven| proven.nonce) } else { Some(record.nonce) };
+            if sequence.is_trade() { trade_sequence.map(|proven| proven.nonce) } else { Some(record.nonce) };
         Ok(Response { context, value })
     }
 

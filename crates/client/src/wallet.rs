@@ -104,7 +104,7 @@ impl Wallet {
             id,
             key: Arc::new(key),
             is_trade_key,
-            sequence: SequenceId { wallet: id, is_trade },
+            sequence: SequenceId::new_permanent(id, is_trade),
             fee_account,
             hold_fee: 0,
             marker: None,
@@ -119,7 +119,7 @@ impl Wallet {
 
     /// Returns a wallet with the same signers that uses the chain's trade nonces or wallet nonces.
     async fn copy_for_sequence(&self, is_trade: bool) -> Result<Self, ClientError> {
-        let sequence = SequenceId { wallet: self.id, is_trade };
+        let sequence = SequenceId::new_permanent(self.id, is_trade);
         let nonce =
             self.client.get_verified_nonce(sequence, self.fee_account, ReadOptions::CONFIRMED).await?.value;
         Ok(Self {
@@ -139,7 +139,7 @@ impl Wallet {
     /// Returns a wallet with the same signers that continues from the chain's nonce. It knows none of the transactions
     /// that this one has signed.
     pub async fn copy_with_chain_nonce(&self) -> Result<Self, ClientError> {
-        self.copy_for_sequence(self.sequence.is_trade).await
+        self.copy_for_sequence(self.sequence.is_trade()).await
     }
 
     /// Returns the number of other wallets that sign each transaction, the sponsor included.
@@ -165,7 +165,7 @@ impl Wallet {
 
     /// Proves the next wallet nonce in a confirmed state. This wallet does not adopt it.
     pub async fn read_wallet_nonce(&self) -> Result<u64, ClientError> {
-        let sequence = SequenceId { wallet: self.id, is_trade: false };
+        let sequence = SequenceId::new_permanent(self.id, false);
         Ok(Box::pin(self.client.get_verified_nonce(sequence, self.fee_account, ReadOptions::CONFIRMED))
             .await?
             .value)
@@ -314,7 +314,7 @@ impl Wallet {
     ) -> OpenSubmissions<'a> {
         let mut tracker = self.nonces.lock();
         let transactions = transactions.iter().zip(states).map(|(transaction, state)| {
-            let is_own = state.is_open() && transaction.envelope.get_sequence() == self.sequence;
+            let is_own = state.is_open() && transaction.envelope.get_permanent_sequence() == self.sequence;
             if is_own && tracker.start_submission(transaction) {
                 *state = TransactionState::Pending;
             }

@@ -253,7 +253,7 @@ impl Chain {
         let envelope = Envelope {
             wallet: WalletId(wallet),
             nonce,
-            expiry_slot: Slot(u64::MAX),
+            expiry: Slot(u64::MAX).into(),
             fee: self.tables.global.min_fee,
             fee_account: get_account(wallet, 0),
         };

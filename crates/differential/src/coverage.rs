@@ -169,7 +169,7 @@ fn list_flags(body: &TransactionBody) -> [bool; FLAG_NAMES.len()] {
     let is_fill_or_kill =
         matches!(body.instruction, Instruction::PlaceOrder { time_in_force: TimeInForce::Fok, .. });
     let (is_trade, is_revocation) = (
-        body.envelope.get_sequence().is_trade,
+        body.envelope.get_permanent_sequence().is_trade(),
         matches!(body.instruction, Instruction::RevokeTradeKey { .. }),
     );
     [

@@ -277,7 +277,7 @@ impl DeadlineModel {
         };
         let Some(body) = step.body else { return };
         if let Some(extension) = &body.extension {
-            check_deadline("transaction", Some(body.envelope.expiry_slot.0));
+            check_deadline("transaction", Some(body.envelope.expiry.get_value()));
             check_deadline("sequence", extension.sequence.map(|sequence| sequence.deadline_ms));
         }
         for group in body.instruction.split_events(step.events).filter(|_| step.code == Code::Applied) {

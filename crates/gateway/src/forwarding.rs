@@ -109,7 +109,7 @@ impl Forwarding {
         pending.start_slot(header.slot);
         for (entry, receipt) in block.iter_entries().zip(receipts.iter()) {
             if let Some(envelope) = Envelope::peek(entry).filter(|_| !receipt.get_code().is_rejection()) {
-                pending.advance_sequence(envelope.get_sequence(), envelope.nonce.saturating_add(1));
+                pending.advance_sequence(envelope.get_permanent_sequence(), envelope.nonce.saturating_add(1));
             }
         }
         if !header.height.is_multiple_of(SWEEP_INTERVAL_HEIGHTS) {
@@ -119,10 +119,11 @@ impl Forwarding {
         pending.remove_ended(header.slot, |sequence| state.get_nonce(sequence).unwrap_or(0));
         drop(state);
         let mut dropped = pending.remove_excess_blocked();
-        for backlog in
-            dropped.chunk_by(|left, right| left.envelope.get_sequence() == right.envelope.get_sequence())
-        {
-            self.forwarder.cancel_transactions(backlog[0].envelope.get_sequence(), backlog[0].envelope.nonce);
+        for backlog in dropped.chunk_by(|left, right| {
+            left.envelope.get_permanent_sequence() == right.envelope.get_permanent_sequence()
+        }) {
+            self.forwarder
+                .cancel_transactions(backlog[0].envelope.get_permanent_sequence(), backlog[0].envelope.nonce);
         }
         let reports = pending.take_false_reports(header.height);
         for endpoint in BTreeSet::from_iter(reports.iter().map(|(endpoint, ..)| *endpoint)) {

@@ -95,14 +95,14 @@ impl PendingEntries {
         let envelope @ Envelope { fee, fee_account, .. } = admission.envelope;
         self.by_tag
             .insert(tag, PendingEntry { admission, bytes, start_slot, report: None, is_runnable: false });
-        self.sequence_fees.update_total((envelope.get_sequence(), fee_account), fee, u128::add);
+        self.sequence_fees.update_total((envelope.get_permanent_sequence(), fee_account), fee, u128::add);
     }
 
     fn remove_entry(&mut self, tag: u64) -> Option<PendingEntry> {
         self.set_runnable(tag, false);
         let entry = self.by_tag.remove(&tag)?;
         let envelope @ Envelope { fee, fee_account, .. } = entry.admission.envelope;
-        self.sequence_fees.update_total((envelope.get_sequence(), fee_account), fee, u128::sub);
+        self.sequence_fees.update_total((envelope.get_permanent_sequence(), fee_account), fee, u128::sub);
         Some(entry)
     }
 
@@ -129,8 +129,9 @@ impl PendingEntries {
         let sponsored_total = self.sponsored_fees.get_total(fee_account);
         let Some(sponsor) = Transaction::peek_sponsor(bytes) else { return own_total + sponsored_total };
         let get_total = |sequence| self.sequence_fees.get_total((sequence, fee_account));
-        let others =
-            SequenceId::list_both(sponsor).into_iter().filter(|other| *other != envelope.get_sequence());
+        let others = SequenceId::list_both(sponsor)
+            .into_iter()
+            .filter(|other| *other != envelope.get_permanent_sequence());
         // Both of the other totals have the sequence's runnable transactions.
         others.map(get_total).sum::<u128>() + own_total.max(sponsored_total)
     }
@@ -176,7 +177,7 @@ impl PendingTable {
 
     /// Returns the position that a transaction with `envelope` would have. Only a validator finds a backlog, by refusing it.
     pub fn find_position(&self, envelope @ &Envelope { nonce, .. }: &Envelope) -> QueuePosition {
-        let pending = self.sequences.get(&envelope.get_sequence());
+        let pending = self.sequences.get(&envelope.get_permanent_sequence());
         match pending.filter(|pending| nonce >= pending.missing_nonce && !pending.tags.contains_key(&nonce)) {
             Some(pending)
                 if nonce > pending.missing_nonce && self.confirmed_slot < pending.refusal_end_slot =>
@@ -196,13 +197,16 @@ impl PendingTable {
         SenderState { nonce: next_nonce, fee_funds }: SenderState,
         slot: Slot,
     ) -> Result<bool, Refusal> {
-        let (sequence, nonce, tag) =
-            (admission.envelope.get_sequence(), admission.envelope.nonce, compute_tag(&admission.id));
+        let (sequence, nonce, tag) = (
+            admission.envelope.get_permanent_sequence(),
+            admission.envelope.nonce,
+            compute_tag(&admission.id),
+        );
         // The state may be ahead of this table, and its balance already lacks those blocks' fees.
         self.advance_sequence(sequence, next_nonce);
         match self.find_tag(sequence, nonce).map(|tag| self.entries.by_tag[&tag].admission) {
             Some(pending) if pending.id == admission.id => return Ok(false),
-            Some(pending) if pending.envelope.expiry_slot > slot => {
+            Some(pending) if pending.envelope.expiry.get_last_slot() > slot => {
                 return Err(Refusal::NonceConflict { nonce, pending_id: pending.id });
             }
             Some(expired) => drop(self.remove_transaction(compute_tag(&expired.id))),
@@ -263,7 +267,7 @@ impl PendingTable {
             .filter(|entry| entry.admission.id == *id)?
             .admission
             .envelope;
-        let missing_nonce = self.sequences[&envelope.get_sequence()].missing_nonce;
+        let missing_nonce = self.sequences[&envelope.get_permanent_sequence()].missing_nonce;
         Some(PendingStatus { missing_nonce: (missing_nonce < envelope.nonce).then_some(missing_nonce) })
     }
 
@@ -316,7 +320,7 @@ impl PendingTable {
     /// Removes a transaction that the validators have refused.
     pub fn remove_refused(&mut self, tag: u64) -> Option<Admission> {
         let admission = self.remove_transaction(tag)?;
-        if let Some(pending) = self.sequences.get_mut(&admission.envelope.get_sequence()) {
+        if let Some(pending) = self.sequences.get_mut(&admission.envelope.get_permanent_sequence()) {
             pending.refusal_end_slot = Slot(self.confirmed_slot.0 + REFUSAL_SLOTS);
         }
         Some(admission)
@@ -325,8 +329,10 @@ impl PendingTable {
     /// Removes a transaction whose nonce is not consumed.
     pub fn remove_transaction(&mut self, tag: u64) -> Option<Admission> {
         let admission @ Admission { envelope, .. } = self.entries.remove_entry(tag)?.admission;
-        let pending =
-            self.sequences.get_mut(&envelope.get_sequence()).expect("each transaction has its sequence");
+        let pending = self
+            .sequences
+            .get_mut(&envelope.get_permanent_sequence())
+            .expect("each transaction has its sequence");
         pending.tags.remove(&envelope.nonce);
         if envelope.nonce < pending.missing_nonce {
             let blocked_tags = pending.tags.range(envelope.nonce..pending.missing_nonce);
@@ -334,7 +340,7 @@ impl PendingTable {
             pending.missing_nonce = envelope.nonce;
         }
         if pending.tags.is_empty() {
-            self.sequences.remove(&envelope.get_sequence());
+            self.sequences.remove(&envelope.get_permanent_sequence());
         }
         Some(admission)
     }
@@ -357,8 +363,11 @@ impl PendingTable {
         for sequence in Vec::from_iter(self.sequences.keys().copied()) {
             self.advance_sequence(sequence, get_nonce(sequence));
         }
-        let expired =
-            self.entries.by_tag.iter().filter(|(_, entry)| entry.admission.envelope.expiry_slot <= slot);
+        let expired = self
+            .entries
+            .by_tag
+            .iter()
+            .filter(|(_, entry)| entry.admission.envelope.expiry.get_last_slot() <= slot);
         for tag in Vec::from_iter(expired.map(|(tag, _)| *tag)) {
             self.remove_transaction(tag);
         }
@@ -380,7 +389,7 @@ mod tests {
         let envelope = Envelope {
             wallet: WalletId(wallet),
             nonce,
-            expiry_slot: Slot(9),
+            expiry: Slot(9).into(),
             fee: 1,
             fee_account: AccountId(0),
         };
@@ -432,7 +441,7 @@ mod tests {
             );
         }
         assert_eq!(table.take_false_reports(4), []);
-        table.advance_sequence(admissions[0].envelope.get_sequence(), 1);
+        table.advance_sequence(admissions[0].envelope.get_permanent_sequence(), 1);
         assert_eq!(table.take_false_reports(5), [(1, admissions[1], "bytes".into())]);
         assert_eq!((table.take_false_reports(6), table.count_transactions()), (vec![], 1));
     }

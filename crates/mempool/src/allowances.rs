@@ -41,7 +41,7 @@ impl Default for Allowances {
 /// Returns the index of the word, and the mask of the bit, of `sequence` in the bitmap.
 #[inline]
 fn locate_bit(sequence: SequenceId) -> (usize, u64) {
-    let index = 2 * sequence.wallet.to_index() + usize::from(sequence.is_trade);
+    let index = 2 * sequence.wallet.to_index() + usize::from(sequence.is_trade());
     (index / 64, 1 << (index % 64))
 }
 
@@ -49,7 +49,7 @@ impl Allowances {
     /// The two sequences of a wallet never share a bucket.
     #[inline]
     fn compute_bucket_index(&self, sequence: SequenceId) -> usize {
-        (2 * self.hasher.hash_one(sequence.wallet) as u32 as usize + usize::from(sequence.is_trade))
+        (2 * self.hasher.hash_one(sequence.wallet) as u32 as usize + usize::from(sequence.is_trade()))
             % BUCKET_COUNT
     }
 

@@ -161,7 +161,7 @@ mod tests {
             let envelope = Envelope {
                 wallet: WalletId(0),
                 nonce: 0,
-                expiry_slot: Slot(0),
+                expiry: Slot(0).into(),
                 fee: 0,
                 fee_account: account,
             };

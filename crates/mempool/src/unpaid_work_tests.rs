@@ -18,7 +18,7 @@ fn build_table(record: &Wallet) -> WalletTable {
 
 fn build_entry(nonce: u64) -> Vec<u8> {
     let envelope =
-        Envelope { wallet: WALLET, nonce, expiry_slot: Slot(9), fee: 1, fee_account: AccountId(0) };
+        Envelope { wallet: WALLET, nonce, expiry: Slot(9).into(), fee: 1, fee_account: AccountId(0) };
     let authorization = Authorization { public_key: PublicKey::ZERO, signature: Signature::ZERO };
     let body = TransactionBody::new(envelope, ShortList::default(), Instruction::Noop);
     body.encode_signed(&ChainId::ZERO, |_, _| authorization).1

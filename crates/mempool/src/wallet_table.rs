@@ -95,7 +95,7 @@ impl WalletTable {
             self.confirm_nonce(WalletId(*index).into(), record.nonce);
         }
         for (_, record) in &executed.delta.trade_sequences.0 {
-            self.confirm_nonce(SequenceId { wallet: record.wallet, is_trade: true }, record.nonce);
+            self.confirm_nonce(SequenceId::new_permanent(record.wallet, true), record.nonce);
         }
         self.key_change_slots.retain(|_, slot| *slot > executed.block.get_header().slot);
         let height = executed.block.get_header().height;
@@ -107,7 +107,8 @@ impl WalletTable {
         let iter_results = || executed.block.iter_entries().zip(executed.receipts.iter());
         let mut consuming_sequences = Vec::with_capacity(executed.block.get_entry_count());
         for (entry, _) in iter_results().filter(|(_, receipt)| !receipt.get_code().is_rejection()) {
-            consuming_sequences.extend(Envelope::peek(entry).map(|envelope| envelope.get_sequence()));
+            consuming_sequences
+                .extend(Envelope::peek(entry).map(|envelope| envelope.get_permanent_sequence()));
             self.rekeyed_wallets.extend(Transaction::peek_key_change(entry));
         }
         // An unpaid entry revokes what this gives, so that it counts wherever it is in its block.
@@ -121,8 +122,8 @@ impl WalletTable {
                 || receipt.get_code() == Code::UnauthorizedKey && self.is_rejected_by_recovery(entry))
                 && let Some(envelope) = Envelope::peek(entry)
             {
-                self.revoke_allowance(envelope.get_sequence());
-                self.unpaid_sequences.extend(is_unpaid.then_some(envelope.get_sequence()));
+                self.revoke_allowance(envelope.get_permanent_sequence());
+                self.unpaid_sequences.extend(is_unpaid.then_some(envelope.get_permanent_sequence()));
             }
             // Leaders do not wait for a recovery, because anyone could then stall a wallet with failing ones.
             if receipt.as_bytes().len() <= MAX_RECOVERY_RECEIPT_BYTES
@@ -130,7 +131,7 @@ impl WalletTable {
             {
                 self.revoke_allowance(wallet.into());
                 if self.records.get_trade_sequence(wallet) != TradeSequence::new(wallet) {
-                    self.revoke_allowance(SequenceId { wallet, is_trade: true });
+                    self.revoke_allowance(SequenceId::new_permanent(wallet, true));
                 }
                 self.rekeyed_wallets.push(wallet);
                 self.recovery_heights.insert(wallet, height);
@@ -152,7 +153,7 @@ impl WalletTable {
     fn is_rejected_by_recovery(&self, entry: &[u8]) -> bool {
         Transaction::decode(entry).is_ok_and(|Transaction { body, authorizations, .. }| {
             self.has_key(body.envelope.wallet, [true; 2], &authorizations[0].public_key) == Some(true)
-                && self.get_nonce(body.envelope.get_sequence()) == body.envelope.nonce
+                && self.get_nonce(body.envelope.get_permanent_sequence()) == body.envelope.nonce
                 && body.iter_signers().skip(1).any(|cosigner| self.recovery_heights.contains_key(&cosigner))
         })
     }
@@ -167,7 +168,7 @@ impl WalletTable {
         Transaction::decode(entry).is_ok_and(|Transaction { body, authorizations, .. }| {
             body.iter_signers().zip(authorizations).enumerate().any(|(index, (wallet, authorization))| {
                 // Only the sender may use its trade key, and only in the sequence that it was given.
-                let is_trade_nonce = body.envelope.get_sequence().is_trade;
+                let is_trade_nonce = body.envelope.get_permanent_sequence().is_trade();
                 let is_permitted = match (index, index == 0 && self.is_granted(wallet)) {
                     (0, true) => [!is_trade_nonce, is_trade_nonce],
                     (0, false) => [true, !is_trade_nonce],
@@ -244,7 +245,7 @@ impl WalletTable {
     /// consume it; if it does not, the confirmation of its block rebuilds the prediction.
     pub(crate) fn record_ordered(&mut self, entry: &[u8], slot: Slot) {
         let Some(envelope) = Envelope::peek(entry) else { return };
-        let (sequence, tip_nonce) = (envelope.get_sequence(), envelope.nonce.saturating_add(1));
+        let (sequence, tip_nonce) = (envelope.get_permanent_sequence(), envelope.nonce.saturating_add(1));
         match self.rows.entry(sequence) {
             Entry::Occupied(mut row) if row.get().tip_nonce == envelope.nonce => {
                 row.get_mut().tip_nonce = tip_nonce;
@@ -278,7 +279,7 @@ impl WalletTable {
         rules_version: u8,
     ) -> Validity {
         let Transaction { body, authorizations, .. } = transaction;
-        if body.envelope.expiry_slot < slot
+        if body.envelope.expiry.get_last_slot() < slot
             || body.get_min_execution_version() > rules_version
             || body.envelope.fee < body.compute_required_fee(rules_version, self.min_fee)
         {
@@ -306,5 +307,5 @@ impl WalletTable {
 #[inline]
 fn read_nonce(records: &WalletCache, sequence: SequenceId) -> Option<u64> {
     let nonce = records.map_wallet(sequence.wallet, |record| record.nonce)?;
-    Some(if sequence.is_trade { records.get_trade_sequence(sequence.wallet).nonce } else { nonce })
+    Some(if sequence.is_trade() { records.get_trade_sequence(sequence.wallet).nonce } else { nonce })
 }

@@ -237,7 +237,7 @@ fn check_against_state(
         let is_sender = signer_index == 0;
         if is_sender {
             uses_trade_key = authorization.public_key != record.key;
-            next_nonce = match envelope.get_sequence().is_trade {
+            next_nonce = match envelope.get_permanent_sequence().is_trade() {
                 true => state.get_trade_sequence(wallet).nonce,
                 false => record.nonce,
             };
@@ -253,7 +253,8 @@ fn check_against_state(
             false => actual == record.key,
         };
         if !is_authorized {
-            let (sequence, is_trade) = (state.get_trade_sequence(wallet), envelope.get_sequence().is_trade);
+            let (sequence, is_trade) =
+                (state.get_trade_sequence(wallet), envelope.get_permanent_sequence().is_trade());
             let has_trade_nonces = actual == record.trade_key && sequence.is_granted();
             if is_sender && [record.key, record.trade_key].contains(&actual) && has_trade_nonces != is_trade {
                 let other_nonce = if is_trade { record.nonce } else { sequence.nonce };
@@ -262,8 +263,8 @@ fn check_against_state(
             return Err(Refusal::UnauthorizedKey { wallet, expected: record.key, actual });
         }
     }
-    if envelope.expiry_slot < current_slot {
-        return Err(Refusal::Expired { expiry_slot: envelope.expiry_slot, current_slot });
+    if envelope.expiry.get_last_slot() < current_slot {
+        return Err(Refusal::Expired { expiry_slot: envelope.expiry.get_last_slot(), current_slot });
     }
     let min_version = transaction.body.get_min_execution_version();
     if rules_version < min_version {

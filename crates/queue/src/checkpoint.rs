@@ -44,7 +44,8 @@ pub(crate) async fn cancel_paid_transactions(
     let chain_nonce = wallet.read_wallet_nonce().await?;
     let mut transactions = decode_transactions(wallet, &bindings)?;
     // The others need no proof, and their history may be pruned.
-    transactions.retain(|item| item.envelope.nonce >= chain_nonce && item.envelope.expiry_slot > slot);
+    transactions
+        .retain(|item| item.envelope.nonce >= chain_nonce && item.envelope.expiry.get_last_slot() > slot);
     if !transactions.is_empty() {
         wallet.cancel_transactions(&transactions, Commitment::Finalized).await?;
     }

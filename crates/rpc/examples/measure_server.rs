@@ -43,7 +43,7 @@ fn build_transfers(chain_id: &ChainId, count: usize) -> Vec<Bytes> {
         let envelope = Envelope {
             wallet: WalletId(wallet),
             nonce,
-            expiry_slot: Slot(1 << 40),
+            expiry: Slot(1 << 40).into(),
             fee: 1,
             fee_account: AccountId(2 * wallet),
         };

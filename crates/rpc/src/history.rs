@@ -198,7 +198,7 @@ impl HistoryRead for GetTransactionByNonce {
         let sequence = mesa_types::SequenceId::from_nonce(self.wallet, self.nonce);
         let (height, next_nonce) = (view.get_position().height, view.get_nonce(sequence));
         drop(view);
-        backend.reference.check_nonce(height, self.wallet.0, sequence.is_trade, next_nonce)?;
+        backend.reference.check_nonce(height, self.wallet.0, sequence.is_trade(), next_nonce)?;
         if next_nonce <= Some(self.nonce) {
             return Ok(None);
         }

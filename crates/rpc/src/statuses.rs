@@ -63,7 +63,8 @@ impl Backend {
     /// Returns `None` if `bytes` is malformed.
     pub fn decode_key(&self, bytes: &[u8]) -> Option<TransactionKey> {
         let transaction = Transaction::decode(bytes).ok()?;
-        let Envelope { wallet, nonce, expiry_slot, .. } = transaction.body.envelope;
+        let Envelope { wallet, nonce, expiry, .. } = transaction.body.envelope;
+        let expiry_slot = mesa_types::Slot(expiry.get_value());
         Some(TransactionKey { id: transaction.compute_id(&self.chain_id), wallet, nonce, expiry_slot })
     }
 

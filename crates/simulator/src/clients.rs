@@ -32,7 +32,7 @@ pub(crate) struct Clients {
 
 pub(crate) fn build_transaction(wallet: usize, nonce: u64) -> PendingTransaction {
     let (wallet, fee_account) = (WalletId(wallet as u32), AccountId(wallet as u32));
-    let envelope = Envelope { wallet, nonce, expiry_slot: Slot(u64::MAX), fee: 0, fee_account };
+    let envelope = Envelope { wallet, nonce, expiry: Slot(u64::MAX).into(), fee: 0, fee_account };
     let authorization = Authorization { public_key: PublicKey::ZERO, signature: Signature::ZERO };
     let body = TransactionBody::new(envelope, ShortList::default(), Instruction::Noop);
     let (id, bytes) = body.encode_signed(&ChainId::ZERO, |_, _| authorization);

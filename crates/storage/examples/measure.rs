@@ -72,7 +72,7 @@ fn build_block(parent: &BlockResult, confirmed_id: BlockId, height: u64, entry_c
         let (wallet, to) = (draw_index(WALLET_COUNT), AccountId(draw_index(ACCOUNT_COUNT)));
         let (fee_account, from) = (AccountId(wallet * 6), AccountId(wallet * 6 + 1));
         let envelope =
-            Envelope { wallet: WalletId(wallet), nonce, expiry_slot: Slot(0), fee: 1, fee_account };
+            Envelope { wallet: WalletId(wallet), nonce, expiry: Slot(0).into(), fee: 1, fee_account };
         let instruction =
             Instruction::Transfer { leg: Leg { from, to, amount: 1 }, reference: Reference::default() };
         let authorize = |_, id: &TransactionId| Authorization {

@@ -6,7 +6,7 @@ use borsh::de::EnumExt;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::transaction::MAX_TRANSACTION_BYTES;
-use crate::{AccountId, Event, Instruction, Leg, Reference, ShortList};
+use crate::{AccountId, Event, Instruction, Leg, PaymentId, Reference, ShortList};
 
 /// The first rules version with batches.
 pub const BATCH_RULES_VERSION: u8 = 5;
@@ -22,6 +22,11 @@ const EMPTY_BATCH_BYTES: usize = 149;
 const COSIGNER_BYTES: usize = 100;
 /// The length of a payment with an empty reference.
 const PAYMENT_BYTES: usize = 13;
+/// The kinds of an extension's three parts, and the other fixed fields of each.
+const EXTENSION_BYTES: usize = 3;
+const SEQUENCE_BYTES: usize = 16;
+const IDENTITY_BYTES: usize = 29;
+const ATTACHMENT_BYTES: usize = 34;
 
 /// One payment of a `transfer_batch`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -46,27 +51,65 @@ impl Payment {
     }
 }
 
-/// Returns how many of the first `payments` fit in one transaction with `cosigner_count` cosigners, the sponsor included.
+/// What a `transfer_batch` transaction has besides its payments. A cosigner count converts to one without an extension.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BatchFormat {
+    /// The sponsor included.
+    pub cosigner_count: usize,
+    /// Whether it has a deadline. Each of the following fields implies that.
+    pub has_deadline: bool,
+    /// Whether each payment has an id.
+    pub has_ids: bool,
+    /// Whether its nonce is temporary.
+    pub has_temporary_sequence: bool,
+    /// The length of the attachment's ciphertext, or 0 if there is none.
+    pub attachment_length: usize,
+}
+
+impl From<usize> for BatchFormat {
+    fn from(cosigner_count: usize) -> Self {
+        Self { cosigner_count, ..Self::default() }
+    }
+}
+
+impl BatchFormat {
+    fn compute_empty_length(&self) -> usize {
+        let part_bytes = SEQUENCE_BYTES * usize::from(self.has_temporary_sequence)
+            + IDENTITY_BYTES * usize::from(self.has_ids)
+            + ATTACHMENT_BYTES * usize::from(self.attachment_length > 0)
+            + self.attachment_length;
+        let extension_bytes = EXTENSION_BYTES * usize::from(self.has_deadline || part_bytes > 0) + part_bytes;
+        EMPTY_BATCH_BYTES + COSIGNER_BYTES * self.cosigner_count + extension_bytes
+    }
+
+    fn compute_payment_length(&self, payment: &Payment) -> usize {
+        PAYMENT_BYTES + payment.reference.len() + size_of::<PaymentId>() * usize::from(self.has_ids)
+    }
+}
+
+/// Returns how many of the first `payments` fit in one transaction of `format`.
 pub fn count_fitting_payments<'a>(
     payments: impl IntoIterator<Item = &'a Payment>,
-    cosigner_count: usize,
+    format: impl Into<BatchFormat>,
 ) -> usize {
-    let mut length = EMPTY_BATCH_BYTES + COSIGNER_BYTES * cosigner_count;
+    let format = format.into();
+    let mut length = format.compute_empty_length();
     let fitting = payments.into_iter().take(MAX_PAYMENTS).take_while(|payment| {
-        length += PAYMENT_BYTES + payment.reference.len();
+        length += format.compute_payment_length(payment);
         length <= MAX_TRANSACTION_BYTES
     });
     fitting.count()
 }
 
-/// Splits `payments`, in order, into the fewest batches that each fit in a transaction with `cosigner_count` cosigners.
+/// Splits `payments`, in order, into the fewest batches that each fit in a transaction of `format`.
 pub fn split_payments(
     from: AccountId,
     mut payments: &[Payment],
-    cosigner_count: usize,
+    format: impl Into<BatchFormat>,
 ) -> impl Iterator<Item = Instruction> {
+    let format = format.into();
     std::iter::from_fn(move || {
-        let batch = payments.split_off(..count_fitting_payments(payments, cosigner_count).max(1))?;
+        let batch = payments.split_off(..count_fitting_payments(payments, format).max(1))?;
         let payments = ShortList::try_from_iter(batch.iter().cloned()).expect("at most MAX_PAYMENTS fit");
         Some(Instruction::TransferBatch { from, payments })
     })
@@ -223,43 +266,71 @@ impl Instruction {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::extension::{Attachment, BodyExtension};
     use crate::receipt::BalanceChange;
-    use crate::{ChainId, Code, Envelope, Slot, Transaction, TransactionBody, WalletId};
+    use crate::temporary_sequence::TemporarySequenceId;
+    use crate::{ChainId, Code, Envelope, Hash, Identity, Slot, Transaction, TransactionBody, WalletId};
 
     fn build_payment(reference: &[u8]) -> Payment {
         let reference = Reference::try_from_iter(reference.iter().copied()).unwrap();
         Payment { to: AccountId(2), amount: 3, reference }
     }
 
-    fn encode_transaction(instruction: Instruction, cosigner_count: usize) -> Vec<u8> {
+    fn encode_transaction(instruction: Instruction, format: BatchFormat) -> Vec<u8> {
         let envelope = Envelope {
             wallet: WalletId(0),
             nonce: 0,
-            expiry_slot: Slot(0),
+            expiry: Slot(0).into(),
             fee: 0,
             fee_account: AccountId(0),
         };
-        let cosigners = ShortList::try_from_iter(vec![WalletId(1); cosigner_count]).unwrap();
+        let cosigners = ShortList::try_from_iter(vec![WalletId(1); format.cosigner_count]).unwrap();
         let mut body = TransactionBody::new(envelope, cosigners, instruction);
         body.client_fields = Some(Default::default());
+        if format != format.cosigner_count.into() {
+            let ids = vec![PaymentId([1; 20]); body.instruction.get_payments().len()];
+            *body.set_deadline(1) = BodyExtension {
+                sequence: format
+                    .has_temporary_sequence
+                    .then_some(TemporarySequenceId { number: 0, deadline_ms: 1 }),
+                identity: if format.has_ids {
+                    Identity::new(Default::default(), ids).unwrap()
+                } else {
+                    Identity::None
+                },
+                attachment: Attachment::new(Hash::ZERO, vec![0; format.attachment_length]).ok(),
+            };
+        }
         body.encode_signed(&ChainId::ZERO, |_, _| bytemuck::Zeroable::zeroed()).1
     }
 
     #[test]
     fn split_batches_are_well_formed_full_and_in_order() {
-        for (reference_length, cosigner_count) in (0..=64).flat_map(|length| [(length, 0), (length, 31)]) {
+        let plain = BatchFormat::default();
+        let formats = [
+            plain,
+            31.into(),
+            BatchFormat { has_deadline: true, ..plain },
+            BatchFormat { has_ids: true, ..plain },
+            BatchFormat { has_ids: true, has_temporary_sequence: true, attachment_length: 1280, ..31.into() },
+        ];
+        for (reference_length, format) in (0..=64).flat_map(|length| formats.map(|format| (length, format))) {
             let payment = build_payment(&vec![7; reference_length]);
             let payments = Vec::from_iter((0..600).map(|amount| Payment { amount, ..payment.clone() }));
-            let batches = Vec::from_iter(split_payments(AccountId(1), &payments, cosigner_count));
+            let batches = Vec::from_iter(split_payments(AccountId(1), &payments, format));
             assert!(batches.iter().flat_map(Instruction::get_payments).eq(&payments));
-            let entry = encode_transaction(batches[0].clone(), cosigner_count);
+            let entry = encode_transaction(batches[0].clone(), format);
             assert_eq!(Transaction::decode(&entry).unwrap().body.instruction, batches[0]);
-            let has_room = entry.len() + PAYMENT_BYTES + reference_length <= MAX_TRANSACTION_BYTES;
+            let payment_length = format.compute_payment_length(&payment);
+            let expected_length =
+                format.compute_empty_length() + payment_length * batches[0].get_payments().len();
+            assert_eq!(entry.len(), expected_length, "{format:?}");
+            let has_room = entry.len() + payment_length <= MAX_TRANSACTION_BYTES;
             assert!(!has_room || batches[0].get_payments().len() == MAX_PAYMENTS);
         }
         assert_eq!(split_payments(AccountId(1), &[], 0).count(), 0);
         let empty = Instruction::TransferBatch { from: AccountId(1), payments: ShortList::default() };
-        assert_eq!(encode_transaction(empty, 1).len(), EMPTY_BATCH_BYTES + COSIGNER_BYTES);
+        assert_eq!(encode_transaction(empty, 1.into()).len(), EMPTY_BATCH_BYTES + COSIGNER_BYTES);
     }
 
     #[test]

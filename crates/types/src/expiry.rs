@@ -11,6 +11,32 @@ pub struct BlockClock {
     pub time_ms: u64,
 }
 
+impl BlockClock {
+    /// The clock at which every expiry is due.
+    pub const MAX: Self = Self { slot: Slot(u64::MAX), time_ms: u64::MAX };
+
+    /// Returns the earliest clock that a child of this block can have.
+    #[inline]
+    pub fn get_next(self) -> Self {
+        Self { slot: Slot(self.slot.0 + 1), ..self }
+    }
+
+    /// Lowers the field in the unit of `expiry` to it. From [`Self::MAX`], that keeps a lower bound of many expiries.
+    #[inline]
+    pub fn lower_to(&mut self, expiry: Expiry) {
+        match expiry {
+            Expiry::Slot(slot) => self.slot = self.slot.min(slot),
+            Expiry::Deadline(deadline_ms) => self.time_ms = self.time_ms.min(deadline_ms),
+        }
+    }
+
+    /// Whether an expiry that was passed to [`Self::lower_to`] of `bound` is due.
+    #[inline]
+    pub fn has_reached(self, bound: Self) -> bool {
+        self.slot >= bound.slot || self.time_ms >= bound.time_ms
+    }
+}
+
 impl BlockHeader {
     /// Returns the values with which this block's execution compares an [`Expiry`].
     #[inline]
@@ -45,6 +71,13 @@ impl Expiry {
     /// Returns the slot, unless it is a deadline.
     pub fn get_slot(self) -> Option<Slot> {
         (!self.is_timed()).then_some(Slot(self.get_value()))
+    }
+
+    /// Returns the last slot that does not end it. No slot ends a deadline, so code that has a block's time uses
+    /// [`Self::is_due`] instead.
+    #[inline]
+    pub fn get_last_slot(self) -> Slot {
+        self.get_slot().unwrap_or(Slot(u64::MAX))
     }
 
     /// Returns the deadline, unless it is a slot.
@@ -83,6 +116,13 @@ impl Expiry {
     #[inline]
     pub fn get_current(self, clock: BlockClock) -> Self {
         if self.is_timed() { Self::Deadline(clock.time_ms) } else { Self::Slot(clock.slot) }
+    }
+}
+
+impl From<Slot> for Expiry {
+    #[inline]
+    fn from(slot: Slot) -> Self {
+        Self::Slot(slot)
     }
 }
 

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::payment_id::Identity;
 use crate::temporary_sequence::TemporarySequenceId;
-use crate::{Expiry, Hash, MalformedTransaction, Slot, TransactionBody};
+use crate::{Expiry, Hash, MalformedTransaction, TransactionBody};
 
 /// The maximum length of an attachment's ciphertext.
 pub const MAX_ATTACHMENT_BYTES: usize = 1280;
@@ -70,7 +70,7 @@ pub struct BodyExtension {
 impl TransactionBody {
     /// Makes this a body of version 5 or 6 that expires at `deadline_ms`, and returns its extension.
     pub fn set_deadline(&mut self, deadline_ms: u64) -> &mut BodyExtension {
-        self.envelope.expiry_slot = Slot(deadline_ms);
+        self.envelope.expiry = Expiry::Deadline(deadline_ms);
         self.client_fields.get_or_insert_default();
         self.extension.get_or_insert_default()
     }
@@ -79,9 +79,9 @@ impl TransactionBody {
     /// its temporary sequence.
     #[inline]
     pub fn get_expiry(&self) -> Expiry {
-        let Some(extension) = &self.extension else { return Expiry::Slot(self.envelope.expiry_slot) };
-        let sequence_deadline_ms = extension.sequence.map_or(u64::MAX, |sequence| sequence.deadline_ms);
-        Expiry::Deadline(self.envelope.expiry_slot.0.min(sequence_deadline_ms))
+        let own_expiry = self.envelope.expiry;
+        self.get_temporary_sequence()
+            .map_or(own_expiry, |sequence| own_expiry.min(Expiry::Deadline(sequence.deadline_ms)))
     }
 
     /// Returns the temporary sequence of the nonce, if it has one.

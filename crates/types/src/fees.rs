@@ -101,6 +101,15 @@ impl TransactionBody {
         }
     }
 
+    /// Whether the transaction stores nothing but its instruction's effect. An unpaid exit must not open a sequence,
+    /// record an id or carry an attachment.
+    pub fn can_run_unpaid(&self) -> bool {
+        self.declares_required_resources()
+            && !self.opens_sequence()
+            && self.get_identity().count_ids() == 0
+            && self.get_attachment().is_none()
+    }
+
     /// Whether a validator admits this exit although its fee cannot be paid. Each admitted one uses up something
     /// that an earlier fee paid for, provided that a wallet has only one pending at a time.
     ///
@@ -113,7 +122,7 @@ impl TransactionBody {
         has_order: impl FnOnce(u64) -> bool,
         get_own_asset: impl FnOnce(AccountId) -> Option<AssetId>,
     ) -> bool {
-        self.declares_required_resources()
+        self.can_run_unpaid()
             && match self.instruction {
                 Instruction::CancelOrder { client_order_id, .. } => {
                     self.count_fee_units(LATEST_RULES_VERSION) <= MAX_UNPAID_CANCEL_FEE_UNITS
@@ -141,7 +150,12 @@ impl TransactionBody {
 mod tests {
     use super::*;
     use crate::block::FIRST_RULES_VERSION;
-    use crate::{Envelope, Leg, PublicKey, Quote, Reference, Resource, ShortList, Side, Slot, WalletId};
+    use crate::extension::{Attachment, BodyExtension};
+    use crate::temporary_sequence::TemporarySequenceId;
+    use crate::{
+        Envelope, Hash, Identity, Leg, PaymentId, PublicKey, Quote, Reference, Resource, ShortList, Side,
+        Slot, WalletId,
+    };
 
     const FEE_ACCOUNT: AccountId = AccountId(0);
     const MARKET: MarketId = MarketId(0);
@@ -150,7 +164,7 @@ mod tests {
         let envelope = Envelope {
             wallet: WalletId(0),
             nonce: 0,
-            expiry_slot: Slot(0),
+            expiry: Slot(0).into(),
             fee: 5,
             fee_account: FEE_ACCOUNT,
         };
@@ -219,6 +233,20 @@ mod tests {
             let body = build_body(0, instruction);
             assert_eq!(is_admissible(&body, &seat), expected, "{body:?}");
             assert!(!is_admissible(&TransactionBody { writes: ShortList::default(), ..body }, &seat));
+        }
+        let sequence = Some(TemporarySequenceId { number: 0, deadline_ms: 1 });
+        let identity = Identity::new(Default::default(), [PaymentId([1; 20])]).unwrap();
+        let attachment = Attachment::new(Hash::ZERO, vec![1]).ok();
+        for (nonce, extension, expected) in [
+            (0, BodyExtension::default(), true),
+            (1, BodyExtension { sequence, ..Default::default() }, true),
+            (0, BodyExtension { sequence, ..Default::default() }, false),
+            (0, BodyExtension { identity, ..Default::default() }, false),
+            (0, BodyExtension { attachment, ..Default::default() }, false),
+        ] {
+            let mut body = build_body(0, withdraw(1, 100));
+            (*body.set_deadline(1), body.envelope.nonce) = (extension, nonce);
+            assert_eq!(is_admissible(&body, &seat), expected, "{body:?}");
         }
         assert!(is_admissible(&build_body(7, cancel(9)), &seat));
         assert!(!is_admissible(&build_body(8, cancel(9)), &seat));

@@ -1,9 +1,10 @@
-//! A wallet's two nonce sequences, and the keys that may use each (specification, "Nonces and trade keys").
+//! A wallet's nonce sequences, and the keys that may use each (specification, "Nonces and trade keys").
 
 use bytemuck::{Pod, Zeroable};
 
 use crate::merkle::MerklePath;
 use crate::state::{StateCommitment, TableCommitment, Wallet};
+use crate::temporary_sequence::{SequenceName, TemporarySequence};
 use crate::{Envelope, Hash, Identity, Instruction, PublicKey, Resource, RuleSet, TransactionBody, WalletId};
 
 /// The first rules version with trade nonces.
@@ -17,25 +18,65 @@ pub fn is_trade_nonce(nonce: u64) -> bool {
     nonce / FIRST_TRADE_NONCE == 1
 }
 
+/// Distinguishes the sequences of one wallet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SequenceKind {
+    /// The wallet nonces.
+    Wallet,
+    /// The trade nonces.
+    Trade,
+    /// The nonces of one temporary sequence.
+    Temporary(SequenceName),
+}
+
 /// Names one sequence of nonces.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SequenceId {
     /// The wallet that has the sequence.
     pub wallet: WalletId,
-    /// Whether its nonces are trade nonces.
-    pub is_trade: bool,
+    /// Which of its sequences this is.
+    pub kind: SequenceKind,
+}
+
+/// A permanent sequence is one word, because nodes hash one several times per transaction.
+impl std::hash::Hash for SequenceId {
+    #[inline]
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        state.write_u64(u64::from(self.wallet.0) << 1 | u64::from(self.is_trade()));
+        if let SequenceKind::Temporary(name) = self.kind {
+            state.write_u128(u128::from_le_bytes(name.0));
+        }
+    }
 }
 
 impl SequenceId {
-    /// Returns the sequence of `wallet` that has `nonce`.
+    /// Returns the trade sequence of `wallet` if `is_trade`, and otherwise that of its wallet nonces.
     #[inline]
-    pub fn from_nonce(wallet: WalletId, nonce: u64) -> Self {
-        Self { wallet, is_trade: is_trade_nonce(nonce) }
+    pub fn new_permanent(wallet: WalletId, is_trade: bool) -> Self {
+        Self { wallet, kind: if is_trade { SequenceKind::Trade } else { SequenceKind::Wallet } }
     }
 
-    /// Returns both sequences of `wallet`.
+    /// Returns the permanent sequence of `wallet` that has `nonce`.
+    #[inline]
+    pub fn from_nonce(wallet: WalletId, nonce: u64) -> Self {
+        Self::new_permanent(wallet, is_trade_nonce(nonce))
+    }
+
+    /// Returns both permanent sequences of `wallet`.
     pub fn list_both(wallet: WalletId) -> [Self; 2] {
-        [false, true].map(|is_trade| Self { wallet, is_trade })
+        [false, true].map(|is_trade| Self::new_permanent(wallet, is_trade))
+    }
+
+    /// Whether its nonces are trade nonces.
+    #[inline]
+    pub fn is_trade(&self) -> bool {
+        matches!(self.kind, SequenceKind::Trade)
+    }
+
+    /// Whether its nonces are temporary nonces.
+    #[inline]
+    pub fn is_temporary(&self) -> bool {
+        matches!(self.kind, SequenceKind::Temporary(_))
     }
 }
 
@@ -43,14 +84,24 @@ impl SequenceId {
 impl From<WalletId> for SequenceId {
     #[inline]
     fn from(wallet: WalletId) -> Self {
-        Self { wallet, is_trade: false }
+        Self { wallet, kind: SequenceKind::Wallet }
+    }
+}
+
+impl TemporarySequence {
+    /// Returns the sequence of this record, unless it is vacant.
+    #[inline]
+    pub fn get_sequence(&self) -> Option<SequenceId> {
+        (self.get_nonce() > 0)
+            .then_some(SequenceId { wallet: self.wallet, kind: SequenceKind::Temporary(self.name) })
     }
 }
 
 impl Envelope {
-    /// Returns the sequence of `nonce`, unless the transaction has a temporary sequence.
+    /// Returns the sequence of `nonce` in a transaction that is known to have no temporary sequence. For any other, use
+    /// [`crate::Transaction::get_sequence`].
     #[inline]
-    pub fn get_sequence(&self) -> SequenceId {
+    pub fn get_permanent_sequence(&self) -> SequenceId {
         SequenceId::from_nonce(self.wallet, self.nonce)
     }
 }

@@ -7,7 +7,7 @@ use crate::encoding::append_encoded;
 use crate::extension::BodyExtension;
 use crate::instruction::Access;
 use crate::{
-    AccountId, ChainId, Expiry, Instruction, ListTooLong, PublicKey, Resource, ShortList, Signature, Slot,
+    AccountId, ChainId, Expiry, Instruction, ListTooLong, PublicKey, Resource, ShortList, Signature,
     TransactionId, WalletId,
 };
 
@@ -36,16 +36,16 @@ pub struct ClientFields {
     pub reserved_nonce_count: u16,
 }
 
-/// The fixed-offset start of a transaction, which is all that ordering needs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// The fixed-offset start of a transaction. It does not show a temporary sequence, so a reader of other clients'
+/// transactions uses [`crate::TransactionSummary`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Envelope {
     /// The sender.
     pub wallet: WalletId,
     /// Must equal the sender's nonce.
     pub nonce: u64,
-    /// The last slot in which the transaction can apply. From version 5, it holds `deadline_ms` instead, so a reader of
-    /// other clients' transactions uses [`TransactionBody::get_expiry`] or [`Transaction::peek_expiry`].
-    pub expiry_slot: Slot,
+    /// A deadline if the body has an extension, and otherwise the last slot in which the transaction can apply.
+    pub expiry: Expiry,
     /// The fee in minor units of asset 0.
     pub fee: u64,
     /// The account in asset 0 of the sponsor, or of the sender if there is none.
@@ -56,14 +56,31 @@ impl Envelope {
     /// Reads the envelope of `entry` without validating the rest.
     #[inline]
     pub fn peek(mut entry: &[u8]) -> Option<Self> {
-        matches!(entry.try_get_u8().ok()?, TRANSACTION_VERSION..=MAX_TRANSACTION_VERSION).then_some(())?;
+        let version = entry.try_get_u8().ok()?;
+        matches!(version, TRANSACTION_VERSION..=MAX_TRANSACTION_VERSION).then_some(())?;
         Some(Self {
             wallet: WalletId(entry.try_get_u32_le().ok()?),
             nonce: entry.try_get_u64_le().ok()?,
-            expiry_slot: Slot(entry.try_get_u64_le().ok()?),
+            expiry: Expiry::from_field(entry.try_get_u64_le().ok()?, version >= FIRST_EXTENDED_VERSION),
             fee: entry.try_get_u64_le().ok()?,
             fee_account: AccountId(entry.try_get_u32_le().ok()?),
         })
+    }
+}
+
+impl BorshSerialize for Envelope {
+    #[inline]
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        (self.wallet, self.nonce, self.expiry.get_value(), self.fee, self.fee_account).serialize(writer)
+    }
+}
+
+/// The unit of the expiry is in the version byte, so [`TransactionBody::decode_prefix`] sets it.
+impl BorshDeserialize for Envelope {
+    #[inline]
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let (wallet, nonce, expiry_slot, fee, fee_account) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { wallet, nonce, expiry: Expiry::Slot(expiry_slot), fee, fee_account })
     }
 }
 
@@ -193,6 +210,12 @@ impl TransactionBody {
 
     /// Encodes the body. Appending one [`Authorization`] per signer makes it a transaction.
     pub fn encode(&self) -> Vec<u8> {
+        let expiry = self.envelope.expiry;
+        assert_eq!(
+            expiry.is_timed(),
+            self.extension.is_some(),
+            "{expiry} needs the other transaction version"
+        );
         let mut bytes = Vec::with_capacity(192);
         let client_fields = self.get_encoded_client_fields();
         let suffix_count = u8::from(client_fields.is_some()) + u8::from(self.extension.is_some());
@@ -223,6 +246,7 @@ impl TransactionBody {
         }
         if version >= FIRST_EXTENDED_VERSION {
             body.extension = Some(BorshDeserialize::deserialize(bytes)?);
+            body.envelope.expiry = Expiry::Deadline(body.envelope.expiry.get_value());
         }
         body.check_id_count()?;
         Ok(body)
@@ -348,13 +372,12 @@ impl<'a> Transaction<'a> {
         matches!(entry.first(), Some(FIRST_EXTENDED_VERSION..=MAX_TRANSACTION_VERSION))
     }
 
-    /// Returns [`TransactionBody::get_expiry`] of `entry`. It decodes only a transaction that has an extension.
+    /// Returns the sender's key in the well-formed `entry` without decoding it.
     #[inline]
-    pub fn peek_expiry(entry: &[u8]) -> Option<Expiry> {
-        match Self::peek_has_extension(entry) {
-            true => Some(Transaction::decode(entry).ok()?.body.get_expiry()),
-            false => Some(Expiry::Slot(Envelope::peek(entry)?.expiry_slot)),
-        }
+    pub fn peek_sender_key(entry: &[u8]) -> Option<PublicKey> {
+        let signer_count = 1 + usize::from(*entry.get(ENVELOPE_END)?);
+        let offset = entry.len().checked_sub(signer_count * size_of::<Authorization>())?;
+        entry[offset..].first_chunk().copied().map(PublicKey)
     }
 
     /// Returns the sponsor of the well-formed `entry` without decoding it.

@@ -133,8 +133,13 @@ impl Session {
         cosigners: &[WalletId],
         instruction: Instruction,
     ) -> Vec<u8> {
-        let envelope =
-            Envelope { wallet: wallet.id, nonce, expiry_slot, fee: 0, fee_account: wallet.account };
+        let envelope = Envelope {
+            wallet: wallet.id,
+            nonce,
+            expiry: expiry_slot.into(),
+            fee: 0,
+            fee_account: wallet.account,
+        };
         let cosigners =
             ShortList::try_from_iter(cosigners.iter().copied()).expect("there are at most 31 cosigners");
         let body = self.context.build_body(envelope, cosigners, instruction);

@@ -40,7 +40,7 @@ pub fn is_defect_error(
 ) -> bool {
     match error.get_name() {
         ErrorCode::UnauthorizedKey
-            if body.envelope.get_sequence().is_trade
+            if body.envelope.get_permanent_sequence().is_trade()
                 && !is_trade_key_settled(observations, replay, body, invoked_us, source) =>
         {
             false

@@ -148,8 +148,12 @@ fn find_outcome_defect(
                 )
             })
         }
-        Outcome::Expired(block, _) => (block.slot < envelope.expiry_slot).then(|| {
-            format!("is expired in slot {}, expected at least {}", block.slot, envelope.expiry_slot)
+        Outcome::Expired(block, _) => (block.slot < envelope.expiry.get_last_slot()).then(|| {
+            format!(
+                "is expired in slot {}, expected at least {}",
+                block.slot,
+                envelope.expiry.get_last_slot()
+            )
         }),
         Outcome::Refused(_) => None,
     }

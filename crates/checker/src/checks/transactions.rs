@@ -50,15 +50,15 @@ pub fn check_nonce_order(observations: &Observations, replay: &Replay<'_>, repor
             continue;
         };
         let envelope = signed.body.envelope;
-        let sequence = envelope.get_sequence();
-        let first_nonce = if sequence.is_trade { mesa_types::FIRST_TRADE_NONCE } else { 0 };
+        let sequence = envelope.get_permanent_sequence();
+        let first_nonce = if sequence.is_trade() { mesa_types::FIRST_TRADE_NONCE } else { 0 };
         let expected_nonce = next_nonces.insert(sequence, envelope.nonce + 1).unwrap_or(first_nonce);
         // A transaction with an unknown outcome may fill a gap, but no nonce is consumed twice.
         let is_unresolved_gap = height > replay.complete_height && envelope.nonce > expected_nonce;
         let defect = if envelope.nonce != expected_nonce && !is_unresolved_gap {
             Some(format!("has nonce {}, expected {expected_nonce}", envelope.nonce))
-        } else if slot > envelope.expiry_slot {
-            Some(format!("has slot {slot}, expected at most expiry_slot {}", envelope.expiry_slot))
+        } else if slot > envelope.expiry.get_last_slot() {
+            Some(format!("has slot {slot}, expected at most expiry_slot {}", envelope.expiry.get_last_slot()))
         } else if !positions.insert((height, record.entry_index)) {
             Some(format!("shares height {height} and entry index {} with another", record.entry_index))
         } else {

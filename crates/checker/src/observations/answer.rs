@@ -79,7 +79,7 @@ fn decode_lookup_key(chain_id: &ChainId, params: &Value) -> anyhow::Result<Trans
         id,
         wallet: envelope.wallet,
         nonce: envelope.nonce,
-        expiry_slot: envelope.expiry_slot,
+        expiry_slot: envelope.expiry.get_last_slot(),
     })
 }
 

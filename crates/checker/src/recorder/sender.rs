@@ -54,7 +54,8 @@ impl Signer {
             let is_foreign = defect == Some(Defect::ForeignKey);
             let (_, key) = (self.keys.iter().find(|(wallet, _)| (*wallet == signer) != is_foreign))
                 .expect("every signer has a key, and there are at least two wallets");
-            let is_trade = body.envelope.get_sequence().is_trade && body.instruction.permits_trade_key();
+            let is_trade =
+                body.envelope.get_permanent_sequence().is_trade() && body.instruction.permits_trade_key();
             let key = if is_trade || defect == Some(Defect::TradeKey) { &self.trade_key } else { key };
             let mut authorization = key.authorize_transaction(id);
             if defect == Some(Defect::CorruptSignature) {
@@ -64,7 +65,7 @@ impl Signer {
         });
         let (envelope, bytes) = (body.envelope, Base64(bytes.into()));
         transport.record_entry(Entry::Signed { transaction: bytes.clone(), defect }).await;
-        let (wallet, nonce, expiry_slot) = (envelope.wallet, envelope.nonce, envelope.expiry_slot);
+        let (wallet, nonce, expiry_slot) = (envelope.wallet, envelope.nonce, envelope.expiry.get_last_slot());
         SignedTransaction { key: TransactionKey { id, wallet, nonce, expiry_slot }, bytes }
     }
 }

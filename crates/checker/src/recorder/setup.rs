@@ -140,7 +140,7 @@ async fn create_funder<'a>(
     let envelope = Envelope {
         wallet: wallet.id,
         nonce: wallet.nonce,
-        expiry_slot: Slot(u64::MAX),
+        expiry: Slot(u64::MAX).into(),
         fee: genesis.min_fee,
         fee_account: wallet.find_account(AssetId::FEE).context("the funding wallet has no fee account")?.id,
     };

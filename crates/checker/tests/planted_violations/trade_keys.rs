@@ -18,7 +18,7 @@ fn refuse_trades(select_start: fn(u64) -> u64) -> Vec<String> {
         if let Entry::Call { method, params, invoked_us, completed_us, reply: Reply::Body(body), .. } = entry
             && method == "submitAndWait"
             && let bytes = serde_json::from_value::<Base64>(params["transactions"][0].clone()).unwrap()
-            && Transaction::decode(&bytes.0).unwrap().body.envelope.get_sequence().is_trade
+            && Transaction::decode(&bytes.0).unwrap().body.envelope.get_permanent_sequence().is_trade()
         {
             let result = &mut body["result"]["value"][0];
             (result["status"], result["error"]) = (json!("refused"), build_refusal("unauthorized_key", 1007));

@@ -152,7 +152,8 @@ pub async fn run_subcommand(
             let (mut draft, (wallet, key)) =
                 (read_draft(&signer.file)?, signer.read_current_key(&client, network).await?);
             let current_fee = client.read_min_fee().await?;
-            let min_fee = current_fee.max(client.get_min_fee(draft.get_body().envelope.expiry_slot));
+            let min_fee =
+                current_fee.max(client.get_min_fee(draft.get_body().envelope.expiry.get_last_slot()));
             let max_fee = draft.get_body().compute_required_fee(LATEST_RULES_VERSION, min_fee);
             draft.add_sponsor_signature(&client, wallet, &key, max_fee).await?;
             let confirm_keys = async |connection| match draft

@@ -553,7 +553,7 @@ impl<'a> Payout<'a> {
                 && attempt.earlier_chain_id.is_none()
                 && attempt.payment_index.is_none()
                 && envelope.wallet == wallet
-                && envelope.expiry_slot > payer.context.slot
+                && envelope.expiry.get_last_slot() > payer.context.slot
                 && (1..=transaction.get_reserved_count())
                     .contains(&payer.value.nonce.saturating_sub(envelope.nonce))
         });

@@ -117,7 +117,7 @@ async fn build_draft(
         None => wallet,
     };
     let expiry_slot = client.estimate_slot_after(arguments.expires_in).await?;
-    let (sequence, fee_asset) = (SequenceId { wallet, is_trade: false }, catalog.get_asset(AssetId::FEE)?);
+    let (sequence, fee_asset) = (SequenceId::new_permanent(wallet, false), catalog.get_asset(AssetId::FEE)?);
     let account = find_account(client, wallet, fee_asset).await?.id;
     let nonce =
         client.get_verified_nonce(sequence, account, ReadOptions::CONFIRMED).await.with_context(|| {
@@ -126,7 +126,7 @@ async fn build_draft(
     let envelope = Envelope {
         wallet,
         nonce: nonce.value,
-        expiry_slot,
+        expiry: expiry_slot.into(),
         fee: client.get_min_fee(expiry_slot),
         fee_account: find_verified_account(client, fee_payer, fee_asset).await?.id,
     };

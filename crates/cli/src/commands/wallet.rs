@@ -269,7 +269,7 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
                 let method = GetWallet { wallet: sender.wallet.get_id() };
                 let info = sender.get_client().read(&method, ReadOptions::CONFIRMED).await?.value;
                 ensure!(
-                    main_key_only || !info.is_trade_key_granted || sender.wallet.get_sequence().is_trade,
+                    main_key_only || !info.is_trade_key_granted || sender.wallet.get_sequence().is_trade(),
                     "nothing is voided, because the wallet's trade key has its own nonces, which the main key cannot \
                      consume. For a draft of the trade key, pass that key as --key, or run `mesa wallet \
                      revoke-trade-key`. For a draft of the main key, pass --main-key-only"

@@ -432,7 +432,7 @@ pub async fn select_action(sender: &Sender, journal_state: &JournalState) -> any
     for (attempt, instruction) in journal_state.list_instructions(|attempt, _| attempt.ending.is_none())? {
         if let (Some(row), Instruction::Transfer { leg, .. }) = (&attempt.row, instruction) {
             transfers.push(Transfer { line: 0, row, leg });
-            expiry_slot = expiry_slot.max(Some(attempt.transaction.envelope.expiry_slot));
+            expiry_slot = expiry_slot.max(Some(attempt.transaction.envelope.expiry.get_last_slot()));
         }
     }
     let Some(expiry_slot) = expiry_slot else { return Ok(Action::Resend) };

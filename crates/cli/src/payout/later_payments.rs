@@ -81,7 +81,7 @@ impl Checkpoint {
         let payer = payer.context("cannot tell whether another payout of this wallet is running")?;
         let (nonce, min_slot) = (payer.value.nonce, min_slot.max(payer.context.slot));
         let (sequence, options) =
-            (SequenceId { wallet, is_trade: false }, ReadOptions::CONFIRMED.with_min_slot(min_slot));
+            (SequenceId::new_permanent(wallet, false), ReadOptions::CONFIRMED.with_min_slot(min_slot));
         let account =
             payer.value.accounts.first().ok_or(ClientError::InvalidResponse("accounts is empty".into()))?;
         let proven = client.get_verified_nonce(sequence, account.id, options).await?;

@@ -99,7 +99,7 @@ impl<'a> OwnTransactions<'a> {
             && let Ok(transaction) = SignedTransaction::decode(chain_id, record.transaction.0.clone())
         {
             ensure!(
-                transaction.envelope.expiry_slot <= slot
+                transaction.envelope.expiry.get_last_slot() <= slot
                     || transaction.get_reserved_count() < end_nonce - nonce,
                 RunningPayout(transaction.id)
             );

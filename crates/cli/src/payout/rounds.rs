@@ -319,7 +319,7 @@ impl Rounds<'_> {
             }
             if let Some(unconsumed_nonce) = next_nonce {
                 let slot = wallet.get_client().estimate_slot_after(EXPIRY_MARGIN).await;
-                if !slot.is_ok_and(|slot| slot < transaction.envelope.expiry_slot) {
+                if !slot.is_ok_and(|slot| slot < transaction.envelope.expiry.get_last_slot()) {
                     (next_nonce, first_late_nonce) = (None, unconsumed_nonce);
                 }
             }

@@ -64,7 +64,8 @@ async fn describe_terms_with(
         }));
         rows.push([catalog.format_wallet(from), catalog.format_wallet(to), funds]);
     }
-    let Envelope { wallet, nonce, expiry_slot, fee, .. } = body.envelope;
+    let Envelope { wallet, nonce, expiry, fee, .. } = body.envelope;
+    let expiry_slot = expiry.get_last_slot();
     let (reference, fee) =
         (String::from_utf8_lossy(body.instruction.get_reference()), catalog.format_funds(AssetId::FEE, fee));
     let (fee_payer, missing) = (body.get_fee_payer(), draft.list_missing_signers());

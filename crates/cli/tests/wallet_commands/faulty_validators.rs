@@ -418,7 +418,7 @@ fn expired_transaction_with_a_far_nonce_resolves_without_a_noop() {
         let envelope = Envelope {
             wallet: WalletId(1),
             nonce: 1_000_000,
-            expiry_slot,
+            expiry: expiry_slot.into(),
             fee: 1,
             fee_account: AccountId(3),
         };

@@ -157,8 +157,13 @@ fn payout_signs_a_row_again_once_its_journaled_transaction_is_proven_unpaid() {
     let mut journal =
         format!("{}\n", json!({ "header": { "version": 1, "chain_id": chain_id, "payer": 1 } }));
     for (nonce, amount) in [(0, 100), (1, 2000)] {
-        let envelope =
-            Envelope { wallet: WalletId(1), nonce, expiry_slot: Slot(4), fee: 1, fee_account: AccountId(3) };
+        let envelope = Envelope {
+            wallet: WalletId(1),
+            nonce,
+            expiry: Slot(4).into(),
+            fee: 1,
+            fee_account: AccountId(3),
+        };
         let transfer = Instruction::Transfer {
             leg: Leg { from: AccountId(4), to: AccountId(7), amount },
             reference: Default::default(),

@@ -40,7 +40,7 @@ async fn send_noops(address: String, key: SigningKey, is_granted: bool, chain_no
         chain_nonce.fetch_max(next_nonce, Ordering::Relaxed);
         let sign_noop = |nonce| {
             let envelope =
-                Envelope { wallet: ALICE, nonce, expiry_slot: Slot(u64::MAX), fee: 1, fee_account };
+                Envelope { wallet: ALICE, nonce, expiry: Slot(u64::MAX).into(), fee: 1, fee_account };
             let body = TransactionBody::new(envelope, ShortList::default(), Instruction::Noop);
             Base64(body.encode_signed(&chain_id, |_, id| key.authorize_transaction(id)).1.into())
         };

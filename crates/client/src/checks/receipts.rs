@@ -70,7 +70,7 @@ pub(crate) fn check_record(chain_id: &ChainId, record: &TransactionRecord) -> Re
     require!(
         !code.is_rejection()
             && (Transaction::peek_has_extension(&record.transaction.0)
-                || record.slot <= envelope.expiry_slot),
+                || record.slot <= envelope.expiry.get_last_slot()),
         "transaction {id} has code {code:?} in slot {}, which cannot consume its nonce",
         record.slot
     );

@@ -39,7 +39,7 @@ impl SentTransaction {
     /// Reads `transaction` without decoding its instruction. It is `None` if that is too short.
     pub(crate) fn peek(chain_id: &ChainId, transaction: &[u8]) -> Option<Self> {
         let (id, envelope) = peek_transaction(chain_id, transaction)?;
-        Some(Self { id: id.into(), expiry_slot: envelope.expiry_slot })
+        Some(Self { id: id.into(), expiry_slot: envelope.expiry.get_last_slot() })
     }
 }
 

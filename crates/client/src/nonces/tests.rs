@@ -61,7 +61,7 @@ impl Model {
         payments.filter(|(nonce, Payment { transaction, stage, .. })| {
             *stage != Stage::Ended
                 && *nonce >= self.chain_nonce
-                && transaction.envelope.expiry_slot.0 > self.slot
+                && transaction.envelope.expiry.get_last_slot().0 > self.slot
         })
     }
 
@@ -83,8 +83,13 @@ impl Model {
         assert!(nonce >= self.chain_nonce, "nonce {nonce} is consumed");
         let mut id = TransactionId::default();
         id.0[..8].copy_from_slice(&(self.payments.len() as u64).to_le_bytes());
-        let envelope =
-            Envelope { wallet: WalletId(1), nonce, expiry_slot, fee: 1, fee_account: AccountId(2) };
+        let envelope = Envelope {
+            wallet: WalletId(1),
+            nonce,
+            expiry: expiry_slot.into(),
+            fee: 1,
+            fee_account: AccountId(2),
+        };
         let transaction = SignedTransaction { id, envelope, bytes: Default::default() };
         self.tracker.record_signed(&transaction, self.get_time(storage_slot), self.get_time(storage_slot));
         self.payments.push(Payment { transaction, stage: Stage::Signed { storage_slot }, is_held: false });
@@ -112,7 +117,7 @@ impl Model {
                 let outcome = if transaction.envelope.nonce < self.chain_nonce {
                     // The tracker treats `Executed` alike.
                     Outcome::Superseded
-                } else if transaction.envelope.expiry_slot.0 <= self.slot {
+                } else if transaction.envelope.expiry.get_last_slot().0 <= self.slot {
                     Outcome::Expired
                 } else if !*is_held && choice < 3 {
                     Outcome::Refused(RpcError::new(ErrorCode::FeeUnaffordable, "no funds").into())
@@ -249,7 +254,7 @@ fn unsent_transaction_keeps_its_nonce_longer_until_it_is_dropped() {
     let nonce = tracker.assign_nonces(1).start;
     assert_eq!(is_consumable(&tracker), [false; 3]);
     let envelope =
-        Envelope { wallet: WalletId(1), nonce, expiry_slot: Slot(9), fee: 1, fee_account: AccountId(2) };
+        Envelope { wallet: WalletId(1), nonce, expiry: Slot(9).into(), fee: 1, fee_account: AccountId(2) };
     let transaction = SignedTransaction { id: TransactionId::default(), envelope, bytes: vec![1].into() };
     tracker.record_signed(&transaction, get_time(10), get_time(24));
     assert_eq!(is_consumable(&tracker), [false, false, true]);

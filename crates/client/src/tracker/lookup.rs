@@ -30,7 +30,8 @@ fn is_part_of_batch(shown: &Receipt, whole: &Receipt) -> bool {
 }
 
 pub(crate) fn build_key(transaction: &SignedTransaction) -> TransactionKey {
-    let Envelope { wallet, nonce, expiry_slot, .. } = transaction.envelope;
+    let Envelope { wallet, nonce, expiry, .. } = transaction.envelope;
+    let expiry_slot = expiry.get_last_slot();
     TransactionKey { id: transaction.id, wallet, nonce, expiry_slot }
 }
 
@@ -126,7 +127,9 @@ impl Client {
                 .map(|index| self.verify_status(connection, statuses[index].0, statuses[index].1, context));
             checks.buffer_unordered(CONCURRENT_PROOFS).try_collect::<()>().await?;
             let expired = statuses.iter().filter(|(_, status)| matches!(status, TransactionStatus::Expired));
-            if let Some(slot) = expired.map(|(transaction, _)| transaction.envelope.expiry_slot).max() {
+            if let Some(slot) =
+                expired.map(|(transaction, _)| transaction.envelope.expiry.get_last_slot()).max()
+            {
                 self.read_proven_global(connection, ReadOptions::CONFIRMED.with_min_slot(slot)).await?;
             }
             Ok(())
@@ -144,7 +147,8 @@ impl Client {
         status: &TransactionStatus,
         context: Context,
     ) -> Result<(), ClientError> {
-        let (id, Envelope { wallet, nonce, expiry_slot, .. }) = (transaction.id, transaction.envelope);
+        let (id, Envelope { wallet, nonce, expiry, .. }) = (transaction.id, transaction.envelope);
+        let expiry_slot = expiry.get_last_slot();
         let proof_options = ReadOptions::from(context.commitment).with_min_slot(context.slot);
         let is_superseded = match status {
             TransactionStatus::Executed(record) if has_failure(&record.receipt) => {

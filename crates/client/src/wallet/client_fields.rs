@@ -83,7 +83,7 @@ mod tests {
                 let envelope = Envelope {
                     wallet: WalletId(0),
                     nonce,
-                    expiry_slot: Slot(9),
+                    expiry: Slot(9).into(),
                     fee: 1,
                     fee_account: AccountId(0),
                 };

@@ -205,7 +205,7 @@ impl Client {
         let bytes = record.transaction.0.clone();
         peek_transaction(&self.get_genesis().chain_id, &bytes).is_some_and(|(id, envelope)| {
             record.receipt.code == Code::Applied
-                && envelope.expiry_slot > state.context.slot
+                && envelope.expiry.get_last_slot() > state.context.slot
                 && SignedTransaction { id, envelope, bytes }.get_reserved_count()
                     >= state.value.nonce.saturating_sub(envelope.nonce)
         })

@@ -85,12 +85,12 @@ impl Wallet {
 
     /// Returns a wallet for the sequence of `nonces`, unless that is this wallet's.
     async fn open_other_sequence(&self, nonces: Vec<u64>) -> Result<Option<Self>, ClientError> {
-        let is_trade = nonces.first().map_or(self.sequence.is_trade, |nonce| is_trade_nonce(*nonce));
+        let is_trade = nonces.first().map_or(self.sequence.is_trade(), |nonce| is_trade_nonce(*nonce));
         if nonces.iter().any(|nonce| is_trade_nonce(*nonce) != is_trade) {
             return Err(ClientError::InvalidInput(
                 "the list has wallet nonces and trade nonces, expected one kind".into(),
             ));
-        } else if is_trade == self.sequence.is_trade {
+        } else if is_trade == self.sequence.is_trade() {
             return Ok(None);
         }
         self.copy_for_sequence(is_trade).await.map(Some)
@@ -131,7 +131,7 @@ impl Wallet {
             Ok(slot) => self.read_resolutions(transactions, slot, commitment).await,
             Err(ClientError::OutcomeUnknown { last_status, .. }) => {
                 let slot = self.client.extrapolate_slot(Duration::ZERO).unwrap_or_default();
-                if transactions.iter().all(|transaction| transaction.envelope.expiry_slot <= slot)
+                if transactions.iter().all(|transaction| transaction.envelope.expiry.get_last_slot() <= slot)
                     && let Some(resolutions) = self.prove_without_noops(transactions, commitment).await
                 {
                     return Ok(resolutions);
@@ -171,9 +171,8 @@ impl Wallet {
             self.read_resolutions(&consumed, context.slot, commitment).await.ok()?.into_iter();
         let resolve = |transaction| match is_consumed(transaction) {
             true => resolutions.next(),
-            false => {
-                (transaction.envelope.expiry_slot <= context.slot).then_some(Resolution::Expired(context))
-            }
+            false => (transaction.envelope.expiry.get_last_slot() <= context.slot)
+                .then_some(Resolution::Expired(context)),
         };
         transactions.iter().map(resolve).collect()
     }

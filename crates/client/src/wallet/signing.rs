@@ -175,7 +175,7 @@ impl Wallet {
     pub(super) fn build_noop(&self, nonce: u64, expiry_slot: Slot) -> TransactionBody {
         let has_key = |cosigner: &Cosigner| cosigner.key.is_some();
         // The main key can consume a trade nonce only with a revocation, and this one always fails.
-        let instruction = match self.sequence.is_trade && !self.is_trade_key {
+        let instruction = match self.sequence.is_trade() && !self.is_trade_key {
             true => Instruction::RevokeTradeKey { key: PublicKey::ZERO },
             false => Instruction::Noop,
         };
@@ -226,7 +226,8 @@ impl Wallet {
         let min_fee = if is_exact { first_fee } else { first_fee.max(last_fee) };
         let sponsor = self.sponsor.as_ref().filter(|(sponsor, _)| is_included(sponsor));
         let fee_account = sponsor.map_or(self.fee_account, |(_, account)| *account);
-        let envelope = Envelope { wallet: self.id, nonce, expiry_slot, fee: min_fee, fee_account };
+        let envelope =
+            Envelope { wallet: self.id, nonce, expiry: expiry_slot.into(), fee: min_fee, fee_account };
         let cosigners = self.iter_cosigners().filter(|cosigner| is_included(cosigner));
         let cosigners = ShortList::try_from_iter(cosigners.map(|cosigner| cosigner.wallet))
             .expect("add_cosigner limits the count");

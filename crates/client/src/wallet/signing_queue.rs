@@ -126,7 +126,8 @@ impl Wallet {
         let mut request = Arc::into_inner(request).expect("only the lock's holder shares a request");
         drop(guard);
         let result = request.result.get_mut();
-        let expiry_slot = result.iter().flatten().flatten().next().map(|first| first.envelope.expiry_slot);
+        let expiry_slot =
+            result.iter().flatten().flatten().next().map(|first| first.envelope.expiry.get_last_slot());
         if let Some(Ok(transactions)) = result {
             // A validator reports the gap if this fails.
             self.fill_discarded_nonces(transactions).await.ok();

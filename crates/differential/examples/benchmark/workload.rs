@@ -66,7 +66,7 @@ impl WorkloadArguments {
             }
             let (wallet, fee_account) = (operation.wallet, layout.get_fee_account(operation.wallet));
             let nonce = *nonces.entry(wallet).and_modify(|nonce| *nonce += 1).or_insert(0);
-            let envelope = Envelope { wallet, nonce, expiry_slot: Slot(u64::MAX), fee: 1, fee_account };
+            let envelope = Envelope { wallet, nonce, expiry: Slot(u64::MAX).into(), fee: 1, fee_account };
             Some(TransactionBody::new(envelope, cosigners, instruction))
         });
         let entries: Vec<Vec<u8>> = (Vec::from_iter(bodies.take(self.blocks * block_size)).par_iter())

@@ -376,7 +376,7 @@ impl<'a, R: RngCore> Generator<'a, R> {
         let envelope = Envelope {
             wallet: self.sender,
             nonce: self.get_wallet(self.sender).nonce,
-            expiry_slot: Slot(self.slot + self.draw_item([0, 100])),
+            expiry: Slot(self.slot + self.draw_item([0, 100])).into(),
             fee: 0,
             fee_account: self.find_account(sponsor.unwrap_or(self.sender), AssetId::FEE),
         };
@@ -424,8 +424,10 @@ impl<'a, R: RngCore> Generator<'a, R> {
             self.draw_error().then(|| self.draw_below(if permits_invalid_signature { 9 } else { 7 }));
         match rejection {
             Some(0) => {
-                body.envelope.expiry_slot =
-                    Slot(if body.extension.is_some() { self.time_ms } else { self.slot - 1 })
+                body.envelope.expiry = match body.extension.is_some() {
+                    true => mesa_types::Expiry::Deadline(self.time_ms),
+                    false => Slot(self.slot - 1).into(),
+                }
             }
             Some(1) => {
                 body.envelope.fee = body

@@ -45,7 +45,7 @@ impl<R: RngCore> Generator<'_, R> {
 
     /// Gives `body` the next nonce of the sender's other sequence.
     pub(super) fn swap_sequence(&self, body: &mut TransactionBody) {
-        body.envelope.nonce = match body.envelope.get_sequence().is_trade {
+        body.envelope.nonce = match body.envelope.get_permanent_sequence().is_trade() {
             true => self.get_wallet(self.sender).nonce,
             false => self.get_trade_sequence(self.sender).nonce,
         };

@@ -91,7 +91,7 @@ fn iter_framed<E: AsRef<[u8]>>(
 /// Returns a correctly signed `noop` with a nonce that `wallet` never reaches.
 fn build_gapped_entry(chain_id: &ChainId, wallet: WalletId) -> Vec<u8> {
     let envelope =
-        Envelope { wallet, nonce: 1 << 40, expiry_slot: Slot(u64::MAX), fee: 0, fee_account: AccountId(0) };
+        Envelope { wallet, nonce: 1 << 40, expiry: Slot(u64::MAX).into(), fee: 0, fee_account: AccountId(0) };
     let body = TransactionBody::new(envelope, ShortList::default(), Instruction::Noop);
     body.encode_signed(chain_id, |_, id| SigningKey::from_seed([1; 32]).authorize_transaction(id)).1
 }

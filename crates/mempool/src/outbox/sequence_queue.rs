@@ -132,7 +132,7 @@ impl SequenceQueue {
             None => self.fee_total += u128::from(envelope.fee),
         }
         self.unsent_nonce = self.unsent_nonce.min(envelope.nonce);
-        self.earliest_expiry_slot = self.earliest_expiry_slot.min(envelope.expiry_slot);
+        self.earliest_expiry_slot = self.earliest_expiry_slot.min(envelope.expiry.get_last_slot());
         if envelope.nonce == self.get_missing_nonce() {
             self.runnable.push_back(transaction);
             self.unblock_successors(totals);
@@ -218,10 +218,10 @@ impl SequenceQueue {
         let mut expired_nonces = Vec::new();
         self.earliest_expiry_slot = Slot(u64::MAX);
         for PendingTransaction { envelope, .. } in self.runnable.iter().chain(self.blocked.values()) {
-            if envelope.expiry_slot <= confirmed_slot {
+            if envelope.expiry.get_last_slot() <= confirmed_slot {
                 expired_nonces.push(envelope.nonce);
             } else {
-                self.earliest_expiry_slot = self.earliest_expiry_slot.min(envelope.expiry_slot);
+                self.earliest_expiry_slot = self.earliest_expiry_slot.min(envelope.expiry.get_last_slot());
             }
         }
         expired_nonces.into_iter().rev().for_each(|nonce| drop(self.remove_nonce(nonce, totals)));

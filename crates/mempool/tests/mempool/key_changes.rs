@@ -36,7 +36,7 @@ fn build_network(is_granted: bool) -> Network {
 }
 
 fn get_nonce(network: &Network, is_trade: bool) -> u64 {
-    network.ledger.get_nonce(SequenceId { wallet: WalletId(WALLET), is_trade })
+    network.ledger.get_nonce(SequenceId::new_permanent(WalletId(WALLET), is_trade))
 }
 
 #[test]

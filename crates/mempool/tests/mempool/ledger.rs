@@ -14,7 +14,8 @@ pub const MIN_FEE: u64 = 1;
 /// Builds a `noop` with the minimum fee.
 pub fn build_body(wallet: u32, nonce: u64) -> TransactionBody {
     let (expiry_slot, fee_account) = (Slot(u64::MAX), AccountId(wallet));
-    let envelope = Envelope { wallet: WalletId(wallet), nonce, expiry_slot, fee: MIN_FEE, fee_account };
+    let envelope =
+        Envelope { wallet: WalletId(wallet), nonce, expiry: expiry_slot.into(), fee: MIN_FEE, fee_account };
     TransactionBody::new(envelope, ShortList::default(), Instruction::Noop)
 }
 
@@ -66,8 +67,8 @@ impl Ledger {
         }
     }
 
-    pub fn get_nonce(&self, SequenceId { wallet, is_trade }: SequenceId) -> u64 {
-        if is_trade {
+    pub fn get_nonce(&self, sequence @ SequenceId { wallet, .. }: SequenceId) -> u64 {
+        if sequence.is_trade() {
             self.trade_sequences[wallet.to_index()].nonce
         } else {
             self.wallets[wallet.to_index()].nonce
@@ -80,10 +81,9 @@ impl Ledger {
 
     fn execute_entry(&mut self, entry: &[u8], slot: Slot) -> Code {
         let Transaction { body, authorizations, .. } = Transaction::decode(entry).unwrap();
-        let (Envelope { nonce, expiry_slot, fee, .. }, index) =
-            (body.envelope, body.envelope.wallet.to_index());
+        let (Envelope { nonce, expiry, fee, .. }, index) = (body.envelope, body.envelope.wallet.to_index());
         let (sequence, is_granted) =
-            (body.envelope.get_sequence(), || self.trade_sequences[index].is_granted());
+            (body.envelope.get_permanent_sequence(), || self.trade_sequences[index].is_granted());
         let sender_key = &authorizations[0].public_key;
         let is_authorized = body.accepts_sender_key(
             sender_key,
@@ -98,7 +98,7 @@ impl Ledger {
             .all(|(wallet, signer)| self.wallets[wallet.to_index()].key == signer.public_key);
         let rejections = [
             (!has_valid_signatures(entry), Code::InvalidSignature),
-            (expiry_slot < slot, Code::Expired),
+            (expiry.get_last_slot() < slot, Code::Expired),
             (fee < MIN_FEE, Code::FeeTooLow),
             (!is_authorized, Code::UnauthorizedKey),
             (nonce != self.get_nonce(sequence), Code::WrongNonce),
@@ -106,7 +106,7 @@ impl Ledger {
         if let Some((_, code)) = rejections.into_iter().find(|(is_rejected, _)| *is_rejected) {
             return code;
         }
-        match sequence.is_trade {
+        match sequence.is_trade() {
             true => self.trade_sequences[index].nonce += 1,
             false => self.wallets[index].nonce += 1,
         }

@@ -91,7 +91,7 @@ fn expired_transaction_is_removed_without_a_block_entry() {
     for mut network in build_both_networks() {
         let expiry_slot = Slot(network.next_slot.0 - 1);
         network
-            .submit_transaction(0, build_edited(1, 0, |body| body.envelope.expiry_slot = expiry_slot))
+            .submit_transaction(0, build_edited(1, 0, |body| body.envelope.expiry = expiry_slot.into()))
             .unwrap();
         network.submit_nonces(0, 2, 0..1);
         network.run_slots(4);

@@ -150,7 +150,7 @@ impl Network {
         origin: usize,
         transaction: PendingTransaction,
     ) -> Result<(), OutboxError> {
-        let sender = build_sender(self.ledger.get_nonce(transaction.envelope.get_sequence()));
+        let sender = build_sender(self.ledger.get_nonce(transaction.envelope.get_permanent_sequence()));
         self.mempools[origin].get_outbox().lock().insert(transaction, sender)
     }
 

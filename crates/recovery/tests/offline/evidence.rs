@@ -45,7 +45,7 @@ fn append_opening_block(network: &Network, chain: &[TestBlock]) -> (Vec<TestBloc
     let fee_account =
         AccountId(accounts.iter().position(|account| account.wallet == WalletId(1)).unwrap() as u32);
     let envelope =
-        Envelope { wallet: WalletId(1), nonce: 0, expiry_slot: Slot(100), fee: 10_000, fee_account };
+        Envelope { wallet: WalletId(1), nonce: 0, expiry: Slot(100).into(), fee: 10_000, fee_account };
     let body = TransactionBody::new(
         envelope,
         Default::default(),

@@ -12,7 +12,7 @@ const ORDINARY_STAGES_MS: [u64; LatencyStage::COUNT] = [1, 4, 20, 15, 15, 0, 1];
 
 fn build_payload(nonce: u64) -> Bytes {
     let envelope =
-        Envelope { wallet: WALLET, nonce, expiry_slot: Slot(u64::MAX), fee: 0, fee_account: AccountId(0) };
+        Envelope { wallet: WALLET, nonce, expiry: Slot(u64::MAX).into(), fee: 0, fee_account: AccountId(0) };
     let authorization = Authorization { public_key: PublicKey::ZERO, signature: Signature::ZERO };
     let (body, mut payload) =
         (TransactionBody::new(envelope, ShortList::default(), Instruction::Noop), PayloadBuilder::default());

@@ -193,7 +193,10 @@ impl BatchFiller {
         for (index, (bytes, is_refused)) in transactions.iter().zip(&mut refusals).enumerate() {
             let Some(envelope) = Envelope::peek(bytes) else { continue };
             let read_nonce = || {
-                self.store.read_state(ReadLevel::Confirmed).get_nonce(envelope.get_sequence()).unwrap_or(0)
+                self.store
+                    .read_state(ReadLevel::Confirmed)
+                    .get_nonce(envelope.get_permanent_sequence())
+                    .unwrap_or(0)
             };
             let is_successor = nonces.check_successor(connection, &envelope, read_nonce);
             let is_exempt = (*is_refused || is_successor)

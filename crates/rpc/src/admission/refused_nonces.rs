@@ -46,7 +46,7 @@ impl RefusedNonces {
 
     pub fn record_refusal(&mut self, connection: u64, envelope @ &Envelope { nonce, .. }: &Envelope) {
         let has_capacity = self.sequences.len() < MAX_SEQUENCE_COUNT;
-        match self.sequences.entry((connection, envelope.get_sequence())) {
+        match self.sequences.entry((connection, envelope.get_permanent_sequence())) {
             Entry::Occupied(mut entry) => {
                 let (first, last) = entry.get().nonces.clone().into_inner();
                 entry.insert(Refusals { nonces: first.min(nonce)..=last.max(nonce), is_recent: true });
@@ -66,7 +66,9 @@ impl RefusedNonces {
         envelope @ &Envelope { nonce, .. }: &Envelope,
         read_nonce: impl FnOnce() -> u64,
     ) -> bool {
-        let Entry::Occupied(mut entry) = self.sequences.entry((connection, envelope.get_sequence())) else {
+        let Entry::Occupied(mut entry) =
+            self.sequences.entry((connection, envelope.get_permanent_sequence()))
+        else {
             return false;
         };
         let (mut first, last) = entry.get().nonces.clone().into_inner();
@@ -93,7 +95,13 @@ mod tests {
     use super::*;
 
     fn build_envelope(wallet: u32, nonce: u64) -> Envelope {
-        Envelope { wallet: WalletId(wallet), nonce, expiry_slot: Slot(0), fee: 0, fee_account: AccountId(0) }
+        Envelope {
+            wallet: WalletId(wallet),
+            nonce,
+            expiry: Slot(0).into(),
+            fee: 0,
+            fee_account: AccountId(0),
+        }
     }
 
     #[test]

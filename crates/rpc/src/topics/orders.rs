@@ -242,7 +242,7 @@ mod tests {
             let envelope = Envelope {
                 wallet: WalletId(sender),
                 nonce: 0,
-                expiry_slot: Slot(9),
+                expiry: Slot(9).into(),
                 fee: 1,
                 fee_account: AccountId(0),
             };

@@ -64,7 +64,7 @@ async fn executed_transaction_with_a_mistyped_key_is_not_superseded_or_expired()
 async fn lookup_tells_whether_a_transaction_can_still_apply() {
     let fixture = Fixture::start().await;
     let expiring = fixture
-        .sign_envelope(Envelope { expiry_slot: Slot(5), ..build_envelope(2, 0) }, build_transfer(2, 5));
+        .sign_envelope(Envelope { expiry: Slot(5).into(), ..build_envelope(2, 0) }, build_transfer(2, 5));
     let batch = [
         fixture.sign_transfer(1, 0, 5),
         fixture.sign_transfer(1, 0, 6),
@@ -297,7 +297,7 @@ async fn wrong_receipt_reaches_no_stream() {
 #[tokio::test]
 async fn executed_transaction_passes_with_no_other_ending() {
     let fixture = Fixture::start().await;
-    let envelope = Envelope { expiry_slot: Slot(5), ..build_envelope(1, 0) };
+    let envelope = Envelope { expiry: Slot(5).into(), ..build_envelope(1, 0) };
     let batch = [fixture.sign_envelope(envelope, build_transfer(1, 5)), fixture.sign_transfer(2, 0, 5)];
     let (block, reference) = (fixture.chain.store_block(&batch), &fixture.chain.reference);
     let context = Context { slot: Slot(5), height: 1, commitment: Commitment::Confirmed };
@@ -464,7 +464,7 @@ async fn executed_transaction_that_the_index_lacks_is_not_null() {
 #[tokio::test]
 async fn outcome_passes_only_in_its_own_stream() {
     let fixture = Fixture::start().await;
-    let envelope = Envelope { expiry_slot: Slot(0), ..build_envelope(1, 0) };
+    let envelope = Envelope { expiry: Slot(0).into(), ..build_envelope(1, 0) };
     let reference = &fixture.chain.reference;
     let submission =
         reference.decode_submission(9, &fixture.sign_envelope(envelope, Instruction::Noop)).unwrap();

@@ -205,8 +205,11 @@ async fn only_a_connection_without_work_times_out() {
 #[tokio::test]
 async fn every_awaited_transaction_of_a_large_table_expires_or_is_released() {
     let fixture = Fixture::start().await;
-    let sign = |nonce, expiry_slot| {
-        fixture.sign_envelope(Envelope { expiry_slot, ..build_envelope(1, nonce) }, build_transfer(1, 1))
+    let sign = |nonce, expiry_slot: Slot| {
+        fixture.sign_envelope(
+            Envelope { expiry: expiry_slot.into(), ..build_envelope(1, nonce) },
+            build_transfer(1, 1),
+        )
     };
     let (mut sender, mut receiver) = open_stream(&fixture.server.address).await.unwrap();
     sender.send_transactions(0, (1..=10_000).map(|nonce| sign(nonce, Slot(5)))).await.unwrap();

@@ -108,8 +108,8 @@ async fn early_receipts_end_only_the_transactions_that_asked_for_them_and_expire
     let fixture = Fixture::start().await;
     let (early, late) = (fixture.sign_transfer(1, 0, 5), fixture.sign_transfer(2, 0, 5));
     let expiry_slot = Slot(fixture.chain.store.get_position(mesa_storage::ReadLevel::Confirmed).slot.0 + 1);
-    let expiring =
-        fixture.sign_envelope(Envelope { expiry_slot, ..build_envelope(3, 0) }, build_transfer(3, 5));
+    let expiring = fixture
+        .sign_envelope(Envelope { expiry: expiry_slot.into(), ..build_envelope(3, 0) }, build_transfer(3, 5));
     let (mut sender, mut receiver) = open_stream(&fixture.server.address).await.unwrap();
     // The refusal of a batch's last transaction shows that the others are watched.
     sender.send_transactions(0, [&late[..], b"malformed"]).await.unwrap();
@@ -133,7 +133,7 @@ async fn early_receipts_end_only_the_transactions_that_asked_for_them_and_expire
 async fn retry_returns_the_original_receipt_even_from_a_halted_validator() {
     let fixture = Fixture::start().await;
     let original = fixture
-        .sign_envelope(Envelope { expiry_slot: Slot(5), ..build_envelope(1, 0) }, build_transfer(1, 5));
+        .sign_envelope(Envelope { expiry: Slot(5).into(), ..build_envelope(1, 0) }, build_transfer(1, 5));
     fixture.chain.confirm_block(std::slice::from_ref(&original));
     // The block leaves the store's memory, and the transaction's expiry slot passes.
     fixture.confirm_empty_blocks(300);
@@ -156,7 +156,7 @@ async fn stream_reports_each_ending_and_then_finality() {
     let fixture = Fixture::start().await;
     let sign_expiring = |wallet| {
         fixture.sign_envelope(
-            Envelope { expiry_slot: Slot(7), ..build_envelope(wallet, 0) },
+            Envelope { expiry: Slot(7).into(), ..build_envelope(wallet, 0) },
             build_transfer(wallet, 5),
         )
     };
@@ -305,7 +305,7 @@ async fn full_watch_table_refuses_until_blocks_drain_it() {
 async fn status_is_final_only_at_the_requested_commitment() {
     let fixture = Fixture::start().await;
     let expiring = fixture
-        .sign_envelope(Envelope { expiry_slot: Slot(5), ..build_envelope(2, 0) }, build_transfer(2, 5));
+        .sign_envelope(Envelope { expiry: Slot(5).into(), ..build_envelope(2, 0) }, build_transfer(2, 5));
     let batch = [
         fixture.sign_transfer(1, 0, 5),
         fixture.sign_transfer(1, 0, 6),
@@ -399,7 +399,7 @@ async fn one_stream_leaves_half_of_the_watch_table_to_others() {
 async fn superseded_and_expired_are_final_as_soon_as_their_own_block_is() {
     let fixture = Fixture::start().await;
     let expiring = fixture
-        .sign_envelope(Envelope { expiry_slot: Slot(5), ..build_envelope(2, 0) }, build_transfer(2, 5));
+        .sign_envelope(Envelope { expiry: Slot(5).into(), ..build_envelope(2, 0) }, build_transfer(2, 5));
     let batch = [fixture.sign_transfer(1, 0, 6), expiring];
     fixture.chain.confirm_block(&[fixture.sign_transfer(1, 0, 5)]);
     fixture.confirm_empty_blocks(ROOT_DEPTH - 1);

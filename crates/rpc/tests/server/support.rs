@@ -67,7 +67,7 @@ pub fn build_envelope(wallet: u32, nonce: u64) -> Envelope {
     Envelope {
         wallet: WalletId(wallet),
         nonce,
-        expiry_slot: Slot(1 << 40),
+        expiry: Slot(1 << 40).into(),
         fee: 1,
         fee_account: AccountId(2 * wallet),
     }
@@ -198,7 +198,8 @@ impl Fixture {
 
     pub fn compute_key(&self, bytes: &[u8]) -> TransactionKey {
         let transaction = Transaction::decode(bytes).unwrap();
-        let Envelope { wallet, nonce, expiry_slot, .. } = transaction.body.envelope;
+        let Envelope { wallet, nonce, expiry, .. } = transaction.body.envelope;
+        let expiry_slot = expiry.get_last_slot();
         TransactionKey { id: transaction.compute_id(&self.chain.chain_id), wallet, nonce, expiry_slot }
     }
 

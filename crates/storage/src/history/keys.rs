@@ -337,7 +337,7 @@ mod tests {
                 _ => Instruction::Noop,
             };
             let (wallet, fee_account) = (WalletId(ordinal), AccountId(1));
-            let envelope = Envelope { wallet, nonce: 5, expiry_slot: Slot(9), fee: 1, fee_account };
+            let envelope = Envelope { wallet, nonce: 5, expiry: Slot(9).into(), fee: 1, fee_account };
             let cosigners = ShortList::try_from_iter((0..ordinal % 3).map(WalletId)).unwrap();
             let mut body = TransactionBody::new(envelope, cosigners, instruction);
             body.reads = ShortList::try_from_iter((0..ordinal % 5).map(|_| Resource::HOLDS)).unwrap();

@@ -74,7 +74,7 @@ impl GenesisSnapshot {
         match &self.0 {
             Source::Absent => Err(StorageError::NoGenesisSnapshot),
             Source::File(file) => file.read_nonce(sequence),
-            Source::Segments(segments, nonces) if sequence.is_trade => {
+            Source::Segments(segments, nonces) if sequence.is_trade() => {
                 let nonces =
                     nonces.get_or_init(|| read_trade_nonces(segments)).as_ref().map_err(Clone::clone)?;
                 Ok(nonces.get(&sequence.wallet).copied().unwrap_or(FIRST_TRADE_NONCE))
@@ -168,8 +168,8 @@ impl GenesisFile {
         Ok(record.map(|record| record.balance))
     }
 
-    fn read_nonce(&self, SequenceId { wallet, is_trade }: SequenceId) -> Result<u64> {
-        if is_trade {
+    fn read_nonce(&self, sequence @ SequenceId { wallet, .. }: SequenceId) -> Result<u64> {
+        if sequence.is_trade() {
             return Ok(self.read_trade_nonces()?.get(&wallet).copied().unwrap_or(FIRST_TRADE_NONCE));
         }
         let record =

@@ -120,9 +120,9 @@ impl<'a> StateView<'a> {
     }
 
     /// Returns the next nonce of `sequence`, if its wallet exists.
-    pub fn get_nonce(&self, SequenceId { wallet, is_trade }: SequenceId) -> Option<u64> {
+    pub fn get_nonce(&self, sequence @ SequenceId { wallet, .. }: SequenceId) -> Option<u64> {
         let record = self.get_wallet(wallet)?;
-        Some(if is_trade { self.get_trade_sequence(wallet).nonce } else { record.nonce })
+        Some(if sequence.is_trade() { self.get_trade_sequence(wallet).nonce } else { record.nonce })
     }
 
     /// Returns an account.

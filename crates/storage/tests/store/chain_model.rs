@@ -246,7 +246,7 @@ impl ChainModel {
 
 fn build_transfer(from: AccountId, to: AccountId, nonce: u64) -> (TransactionId, Vec<u8>) {
     let envelope =
-        Envelope { wallet: WalletId(from.0), nonce, expiry_slot: Slot(0), fee: 1, fee_account: from };
+        Envelope { wallet: WalletId(from.0), nonce, expiry: Slot(0).into(), fee: 1, fee_account: from };
     let reference = Reference::try_from_iter(format!("invoice {}", nonce % 7).bytes()).unwrap();
     let instruction = Instruction::Transfer { leg: Leg { from, to, amount: 1 }, reference };
     TransactionBody::new(envelope, ShortList::default(), instruction).encode_signed(&CHAIN_ID, |_, _| {

@@ -155,7 +155,7 @@ fn genesis_records_are_read_only_from_the_verified_bytes() {
 
     let genesis = open_snapshot(&snapshot.header, Ok(())).unwrap();
     assert_eq!([0, 1].map(|index| genesis.read_nonce(WalletId(index).into())), [Ok(7), Ok(0)]);
-    let sequences = [0, 300].map(|index| mesa_types::SequenceId { wallet: WalletId(index), is_trade: true });
+    let sequences = [0, 300].map(|index| mesa_types::SequenceId::new_permanent(WalletId(index), true));
     assert_eq!(
         sequences.map(|sequence| genesis.read_nonce(sequence).unwrap() - mesa_types::FIRST_TRADE_NONCE),
         [5, 0]

@@ -366,7 +366,13 @@ impl<'a> Writer<'a> {
         let wallet = &self.session.setup.wallets[self.wallet_index];
         let expiry_slot = Slot(self.session.transport.get_highest_slot().0.saturating_add(expiry_slot_count));
         let fee = self.session.setup.get_fee();
-        Envelope { wallet: wallet.id, nonce, expiry_slot, fee, fee_account: wallet.accounts[0].id }
+        Envelope {
+            wallet: wallet.id,
+            nonce,
+            expiry: expiry_slot.into(),
+            fee,
+            fee_account: wallet.accounts[0].id,
+        }
     }
 
     fn draw_commitment(&mut self) -> Commitment {

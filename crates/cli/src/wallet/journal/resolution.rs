@@ -192,7 +192,7 @@ impl JournalState {
         };
         if self.repeated_ids.contains(&id) {
             return Ok(Some(get_receipt_status(superseding)));
-        } else if slot < transaction.envelope.expiry_slot && !self.is_repeated {
+        } else if slot < transaction.envelope.expiry.get_last_slot() && !self.is_repeated {
             return Ok(None);
         }
         let record =
@@ -339,10 +339,10 @@ impl StateDirectory {
         let is_replaced = async |transaction: &SignedTransaction| {
             let (state, earlier) =
                 (client.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await?, transaction.envelope);
-            let chain_nonce = state.value.get_nonce(earlier.get_sequence().is_trade);
+            let chain_nonce = state.value.get_nonce(earlier.get_permanent_sequence().is_trade());
             anyhow::Ok(
                 [chain_nonce, own_nonce.unwrap_or(chain_nonce)] == [earlier.nonce; 2]
-                    && earlier.expiry_slot <= state.context.slot,
+                    && earlier.expiry.get_last_slot() <= state.context.slot,
             )
         };
         self.check_earlier_chains(client, wallet, &instruction).await?;
@@ -384,7 +384,7 @@ impl StateDirectory {
             if earlier.envelope.nonce == nonce
                 && earlier.id != transaction.id
                 && is_repetition(&decode_instruction(&earlier)?, &decode_instruction(transaction)?)
-                && earlier.envelope.expiry_slot
+                && earlier.envelope.expiry.get_last_slot()
                     <= client.read(&GetSlot {}, ReadOptions::CONFIRMED).await?.value
             {
                 ids.push(earlier.id);
@@ -405,7 +405,7 @@ impl StateDirectory {
     ) {
         let repeated = self.remove_cancelled(wallet, |earlier| repetition.find_repetition(earlier).ok()?);
         for (path, earlier, later) in repeated {
-            let Envelope { nonce, expiry_slot, .. } = earlier.envelope;
+            let (nonce, expiry_slot) = (earlier.envelope.nonce, earlier.envelope.expiry.get_last_slot());
             let slot = match later.ending {
                 Some(FinalOutcome::Applied { slot }) if later.earlier_chain_id.is_none() => Some(slot),
                 _ => execution_slot,
@@ -414,7 +414,8 @@ impl StateDirectory {
                 // Concurrent equal commands are distinct payments.
                 Some(slot) if later.transaction.envelope.nonce == nonce => expiry_slot <= slot,
                 Some(_) => {
-                    later.transaction.envelope.get_sequence() == earlier.envelope.get_sequence()
+                    later.transaction.envelope.get_permanent_sequence()
+                        == earlier.envelope.get_permanent_sequence()
                         && self.prove_unapplied(client, &earlier).await.is_ok()
                 }
                 None => false,
@@ -482,13 +483,13 @@ impl StateDirectory {
         for mut journal in journals {
             let method = GetWallet { wallet: wallet.get_id() };
             let state = wallet.get_client().read(&method, ReadOptions::CONFIRMED).await?;
-            let chain_nonce = state.value.get_nonce(wallet.get_sequence().is_trade);
+            let chain_nonce = state.value.get_nonce(wallet.get_sequence().is_trade());
             wallet.observe_chain_nonce(chain_nonce);
             let can_apply = |transaction: &SignedTransaction| {
-                let Envelope { nonce, expiry_slot, .. } = transaction.envelope;
-                transaction.envelope.get_sequence() == wallet.get_sequence()
+                let Envelope { nonce, expiry, .. } = transaction.envelope;
+                transaction.envelope.get_permanent_sequence() == wallet.get_sequence()
                     && nonce >= chain_nonce
-                    && expiry_slot > state.context.slot
+                    && expiry.get_last_slot() > state.context.slot
             };
             eprintln!("warning: {}", journal.describe_interruption());
             if journal.journal_state.list_unresolved().iter().any(can_apply) {

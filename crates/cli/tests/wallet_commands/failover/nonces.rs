@@ -18,7 +18,8 @@ async fn sign_payments(wallet: &Wallet, count: usize) -> Vec<SignedTransaction> 
 
 /// Also waits until the client's reading of the slot is outdated.
 async fn wait_until_expired(wallet: &Wallet, transaction: &SignedTransaction) {
-    let options = ReadOptions::CONFIRMED.with_min_slot(Slot(transaction.envelope.expiry_slot.0 + 300));
+    let options =
+        ReadOptions::CONFIRMED.with_min_slot(Slot(transaction.envelope.expiry.get_last_slot().0 + 300));
     wallet.get_client().read(&GetSlot {}, options).await.unwrap();
 }
 

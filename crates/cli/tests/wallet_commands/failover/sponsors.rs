@@ -22,7 +22,7 @@ fn customer_of_a_remote_sponsor_resolves_an_expired_draft() {
         };
         let (expired, live) =
             (sign_draft(Duration::from_millis(1)).await, sign_draft(10 * TEST_TIMEOUT).await);
-        let options = ReadOptions::FINALIZED.with_min_slot(expired.envelope.expiry_slot);
+        let options = ReadOptions::FINALIZED.with_min_slot(expired.envelope.expiry.get_last_slot());
         wallet.get_client().read(&GetBalance { account: BOB_EUR }, options).await.unwrap();
         let resolve_expired = || wallet.resolve_transaction(&expired, Commitment::Finalized);
         assert!(matches!(resolve_expired().await.unwrap(), Resolution::Expired(_)));

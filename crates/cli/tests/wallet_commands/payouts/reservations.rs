@@ -26,8 +26,13 @@ fn validator_cannot_hide_a_reservation() {
     let shell = Shell::start(1);
     let (runtime, client) = connect_client(&shell);
     // The first transfer of a batch of three, in EUR. It never expires, so a stall of the host cannot end it.
-    let envelope =
-        Envelope { wallet: ALICE, nonce: 0, expiry_slot: Slot(u64::MAX), fee: 1, fee_account: AccountId(3) };
+    let envelope = Envelope {
+        wallet: ALICE,
+        nonce: 0,
+        expiry: Slot(u64::MAX).into(),
+        fee: 1,
+        fee_account: AccountId(3),
+    };
     let leg = Leg { from: AccountId(4), to: AccountId(7), amount: 1 };
     let transfer = Instruction::Transfer { leg, reference: Default::default() };
     let mut body = TransactionBody::new(envelope, ShortList::default(), transfer);
@@ -121,7 +126,8 @@ fn check_pruned_reservation(lists_frozen_node: bool) {
     shell.run_text(&format!(
         "payout second.csv --key alice --pay-again --state-dir other --rpc {addresses} --chain-id {chain_id}"
     ));
-    let expiry_slot = Transaction::decode(&reservation.transaction.0).unwrap().body.envelope.expiry_slot;
+    let expiry_slot =
+        Transaction::decode(&reservation.transaction.0).unwrap().body.envelope.expiry.get_last_slot();
     let slot = read_record(1).slot;
     assert!(slot > expiry_slot, "the payout took a reserved nonce in slot {slot}, before {expiry_slot}");
 }
