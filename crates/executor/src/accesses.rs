@@ -4,6 +4,7 @@
 use mesa_ledger::{Entry, WriteSet};
 use mesa_types::{Instruction, Resource, WalletId};
 
+use crate::first_pass::is_separable;
 use crate::sort::sort_by_record;
 
 /// One entry's access to one record. A read counts as a write: reads of shared records are too rare to pay for
@@ -33,6 +34,8 @@ const TABLE_COUNT: usize = TableKind::Registry as usize + 1;
 pub(crate) struct AccessList {
     by_table: [Vec<RecordAccess>; TABLE_COUNT],
     pub(crate) durations_ns: Vec<u32>,
+    /// See [`is_separable`].
+    pub(crate) is_separable: Vec<bool>,
     /// The index of a `freeze_wallet`, which accesses every market. The registry puts the others in its task.
     freeze_entry_index: Option<u32>,
     /// The wallets whose conditions of acceptance an entry can change. Any credit to them depends on that entry.
@@ -44,12 +47,14 @@ pub(crate) struct AccessList {
 impl AccessList {
     pub(crate) fn new(entries: &[Entry]) -> Self {
         let mut list = Self { durations_ns: Vec::with_capacity(entries.len()), ..Self::default() };
+        list.is_separable.resize(entries.len(), false);
         list.by_table[TableKind::Wallets as usize].reserve(2 * entries.len());
         list.by_table[TableKind::Accounts as usize].reserve(3 * entries.len());
         for (entry_index, entry) in (0..).zip(entries) {
             list.durations_ns.push(estimate_duration_ns(entry));
             let Some(transaction) = entry.as_transaction() else { continue };
             let body = &transaction.body;
+            list.is_separable[entry_index as usize] = is_separable(body);
             match body.instruction {
                 Instruction::FreezeWallet { .. } if body.declares_required_resources() => {
                     list.freeze_entry_index = Some(entry_index)
@@ -118,12 +123,17 @@ impl AccessList {
             policy_wallets,
             can_change_seat_limit: lists.iter().any(|list| list.can_change_seat_limit),
             freeze_entry_index,
+            is_separable: Vec::from_iter(lists.iter().map(|list| &list.is_separable[..])).concat(),
             durations_ns: Vec::from_iter(lists.iter().map(|list| &list.durations_ns[..])).concat(),
         }
     }
 
     pub(crate) fn get_accesses(&self, table: TableKind) -> &[RecordAccess] {
         &self.by_table[table as usize]
+    }
+
+    pub(crate) fn retain_accesses(&mut self, table: TableKind, is_kept: impl FnMut(&RecordAccess) -> bool) {
+        self.by_table[table as usize].retain(is_kept);
     }
 
     /// Iterates over the pairs of entries of a merged list that access one record in succession, the earlier first.

@@ -111,7 +111,9 @@ impl Executor {
         };
         let (delta, (receipts_hash, receipts)) = if block.get_entry_count() >= PARALLEL_HASH_RECEIPT_COUNT {
             rayon::join(|| self.state.commit_block(), commit_receipts)
-        } else if prepared.is_replayed && block.get_entry_count() >= PARALLEL_REPLAY_RECEIPT_COUNT {
+        } else if is_parallel
+            || prepared.is_replayed && block.get_entry_count() >= PARALLEL_REPLAY_RECEIPT_COUNT
+        {
             rayon::join(|| self.state.commit_block_with_threshold(0), commit_receipts)
         } else {
             let committed_receipts = commit_receipts();
@@ -136,8 +138,10 @@ impl Executor {
         prepared: &PreparedBlock,
         schedule: &Schedule,
     ) -> Option<(ExecutionOutput, UnmergedReceipts)> {
+        let replacement = schedule.find_replacement(&self.state, &prepared.batches);
+        let phases = replacement.as_ref().unwrap_or(schedule).split_phases(&self.state);
+        let entries = Vec::from_iter(prepared.iter_entries());
         self.state.begin_block(&prepared.write_set, true);
-        let (entries, phases) = (Vec::from_iter(prepared.iter_entries()), schedule.split_phases(&self.state));
         let mut output = ExecutionOutput::default();
         match run_phases(&mut self.state, prepared.block.get_header(), &entries, &phases, &mut output) {
             Ok(unmerged) => Some((output, unmerged)),

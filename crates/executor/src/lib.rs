@@ -6,6 +6,7 @@
 
 mod accesses;
 mod executor;
+mod first_pass;
 mod masked_states;
 mod prepare;
 mod schedule;

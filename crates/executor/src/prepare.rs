@@ -243,6 +243,12 @@ impl PreparedBlock {
     pub fn inject_scheduler_race(&mut self) {
         self.schedule = Schedule::with_race(&self.batches);
     }
+
+    /// Replaces the schedule with one whose first pass overtakes earlier accesses to its wallets and fee accounts.
+    #[cfg(feature = "fault-injection")]
+    pub fn inject_first_pass_race(&mut self) {
+        self.schedule = Some(Schedule::with_first_pass_race(&self.batches));
+    }
 }
 
 impl Batch {

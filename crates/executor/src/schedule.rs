@@ -1,13 +1,14 @@
 //! Partitions a block into tasks that share no resource, and decides whether running them in parallel is faster.
 //!
 //! Entries that conflicts connect form a component. Each component belongs to one task, which runs its entries in
-//! block order, so tasks need no synchronization.
+//! block order, so tasks need no synchronization. A [first pass](crate::first_pass) removes the conflicts of makers' wallets.
 
-use mesa_ledger::{State, WriteSet};
+use mesa_ledger::{Entry, State, WriteSet};
 use mesa_types::AccountId;
 use serde::{Deserialize, Serialize};
 
 use crate::accesses::{AccessList, TableKind};
+use crate::first_pass::FirstPass;
 
 /// Small components are collected into tasks of this estimated duration.
 const TASK_DURATION_NS: u64 = 60_000;
@@ -44,6 +45,10 @@ pub(crate) fn plan_block(lists: &[AccessList], strategy: Strategy) -> (WriteSet,
     (accesses.build_write_set(), Schedule::new(accesses, strategy))
 }
 
+fn list_accesses(batches: &[Vec<Entry>]) -> AccessList {
+    AccessList::merge_lists(&Vec::from_iter(batches.iter().map(|batch| AccessList::new(batch))))
+}
+
 /// Whole conflict components.
 #[derive(Default)]
 struct Task {
@@ -54,13 +59,17 @@ struct Task {
 
 /// The tasks of a block.
 pub(crate) struct Schedule {
+    /// Without the accesses of `first_pass`.
     accesses: AccessList,
+    first_pass: FirstPass,
     tasks: Vec<Task>,
     task_by_entry: Vec<u32>,
 }
 
 /// The tasks of a block on a given state, as lists of entry indexes.
 pub(crate) struct Phases<'a> {
+    /// The entries that are charged before any task runs.
+    pub(crate) charged_entries: &'a [u32],
     /// Tasks that may run in any interleaving, the longest first.
     pub(crate) shared_tasks: Vec<&'a [u32]>,
     /// The entries that need exclusive access to the state. They share no resource with `shared_tasks`.
@@ -68,8 +77,9 @@ pub(crate) struct Phases<'a> {
 }
 
 impl Schedule {
-    fn new(accesses: AccessList, strategy: Strategy) -> Option<Self> {
+    fn new(mut accesses: AccessList, strategy: Strategy) -> Option<Self> {
         let total_ns: u64 = accesses.durations_ns.iter().copied().map(u64::from).sum();
+        let entry_count = accesses.durations_ns.len();
         let is_selected = |serial_ns: u64| match strategy {
             Strategy::Auto => {
                 count_execution_threads() > 1
@@ -77,11 +87,12 @@ impl Schedule {
                     && 100 * serial_ns <= MAX_SERIAL_PERCENT * total_ns
             }
             Strategy::Serial => false,
-            Strategy::Parallel => accesses.durations_ns.len() > 1,
+            Strategy::Parallel => entry_count > 1,
         };
         if !is_selected(0) {
             return None;
         }
+        let first_pass = FirstPass::extract_entries(&mut accesses);
         let roots = find_components(&accesses);
         let mut component_durations = vec![0; roots.len()];
         for (root, duration_ns) in roots.iter().zip(&accesses.durations_ns) {
@@ -116,7 +127,19 @@ impl Schedule {
             tasks[task_index].entry_indexes.push(entry_index);
             task_by_entry[entry_index as usize] = task_index as u32;
         }
-        Some(Self { accesses, tasks, task_by_entry })
+        Some(Self { accesses, first_pass, tasks, task_by_entry })
+    }
+
+    /// Returns the schedule that replaces this one on `state`, if the block may append a record of the first pass.
+    pub(crate) fn find_replacement(&self, state: &State, batches: &[Vec<Entry>]) -> Option<Self> {
+        if self.accesses.get_accesses(TableKind::Registry).is_empty()
+            || self.first_pass.has_existing_records(state.get_table_lengths())
+        {
+            return None;
+        }
+        let mut accesses = list_accesses(batches);
+        accesses.is_separable.clear();
+        Self::new(accesses, Strategy::Parallel)
     }
 
     /// Returns the tasks for `state`. The registry's task is exclusive, and so is every task that accesses a record
@@ -159,22 +182,36 @@ impl Schedule {
             exclusive_task.sort();
         }
         let shared_tasks = shared.into_iter().map(|(task, _)| &task.entry_indexes[..]).collect();
-        Phases { shared_tasks, exclusive_task }
+        Phases { charged_entries: &self.first_pass.entry_indexes, shared_tasks, exclusive_task }
     }
 
     /// Builds a schedule in which the later entry of the block's first conflict overtakes the earlier one. It has
     /// one task, so that every validator gets the same wrong result.
     #[cfg(feature = "fault-injection")]
-    pub(crate) fn with_race(batches: &[Vec<mesa_ledger::Entry>]) -> Option<Self> {
-        let accesses =
-            AccessList::merge_lists(&Vec::from_iter(batches.iter().map(|batch| AccessList::new(batch))));
+    pub(crate) fn with_race(batches: &[Vec<Entry>]) -> Option<Self> {
+        let accesses = list_accesses(batches);
         let entry_count = accesses.durations_ns.len();
         let mut entry_indexes = Vec::from_iter(0..entry_count as u32);
         if let Some((earlier, later)) = accesses.iter_conflicts().min() {
             entry_indexes[earlier as usize..=later as usize].rotate_right(1);
         }
         let tasks = vec![Task { entry_indexes, duration_ns: 0 }];
-        (entry_count > 1).then(|| Self { accesses, tasks, task_by_entry: vec![0; entry_count] })
+        (entry_count > 1).then(|| Self {
+            accesses,
+            first_pass: FirstPass::default(),
+            tasks,
+            task_by_entry: vec![0; entry_count],
+        })
+    }
+
+    /// Builds a schedule of one task in block order, whose first pass overtakes earlier accesses to its records.
+    #[cfg(any(test, feature = "fault-injection"))]
+    pub(crate) fn with_first_pass_race(batches: &[Vec<Entry>]) -> Self {
+        let mut accesses = list_accesses(batches);
+        let (first_pass, entry_count) =
+            (FirstPass::extract_all_separable(&mut accesses), accesses.durations_ns.len());
+        let tasks = vec![Task { entry_indexes: Vec::from_iter(0..entry_count as u32), duration_ns: 0 }];
+        Self { accesses, first_pass, tasks, task_by_entry: vec![0; entry_count] }
     }
 }
 

@@ -7,6 +7,7 @@ use mesa_types::{BlockHeader, ReceiptList};
 use parking_lot::Mutex;
 
 use crate::executor::PREFETCH_GROUP_LENGTH;
+use crate::first_pass::charge_entries;
 use crate::schedule::Phases;
 
 /// A worker adds its cost to the shared total in steps of this size, which bounds the work past the limit.
@@ -29,13 +30,13 @@ impl Worker {
         Self { entry_indexes: Vec::with_capacity(entry_count), output, reported_cost: 0 }
     }
 
-    /// Passes the entries of `task` to `execute` in groups, until they end or the budget is spent.
+    /// Passes the indexes and the entries of `task` to `execute` in groups, until they end or the budget is spent.
     fn run_task(
         &mut self,
         task: &[u32],
         entries: &[&Entry],
         budget: &CostBudget,
-        mut execute: impl FnMut(&[&Entry], &mut ExecutionOutput),
+        mut execute: impl FnMut(&[u32], &[&Entry], &mut ExecutionOutput),
     ) {
         let mut upcoming = task.iter().map(|index| entries[*index as usize]);
         let mut next_group = Vec::from_iter(upcoming.by_ref().take(PREFETCH_GROUP_LENGTH));
@@ -49,7 +50,7 @@ impl Worker {
             next_group.clear();
             next_group.extend(upcoming.by_ref().take(PREFETCH_GROUP_LENGTH));
             next_group.iter().for_each(|entry| prefetch_bytes(*entry));
-            execute(&group, &mut self.output);
+            execute(indexes, &group, &mut self.output);
             self.entry_indexes.extend(indexes);
             if self.output.cost - self.reported_cost >= COST_REPORT_STEP {
                 budget.spent_cost.fetch_add(self.output.cost - self.reported_cost, Ordering::Relaxed);
@@ -100,20 +101,27 @@ pub(crate) fn run_phases(
     state: &mut State,
     header: &BlockHeader,
     entries: &[&Entry],
-    Phases { shared_tasks, exclusive_task }: &Phases<'_>,
+    Phases { charged_entries, shared_tasks, exclusive_task }: &Phases<'_>,
     output: &mut ExecutionOutput,
 ) -> Result<UnmergedReceipts, CostLimitReached> {
     let budget =
         CostBudget { cost_limit: state.get_global().block_cost_limit, spent_cost: AtomicU64::new(0) };
+    let charges = charge_entries(state, header, entries, charged_entries, output);
+    let get_charge = |index: &u32| *charges.get(*index as usize)?;
     let (next_task_index, workers) = (AtomicUsize::new(0), Mutex::new(Vec::new()));
     let run_worker = || {
         let mut worker = None;
         while let Some(task) = shared_tasks.get(next_task_index.fetch_add(1, Ordering::Relaxed)) {
             let worker =
                 worker.get_or_insert_with(|| Worker::with_capacity(task.len().max(entries.len() / 2)));
-            worker.run_task(task, entries, &budget, |group, output| {
+            worker.run_task(task, entries, &budget, |indexes, group, output| {
                 group.iter().for_each(|entry| state.prefetch_entry(entry));
-                group.iter().for_each(|entry| state.execute_shared(header, entry, output));
+                for (index, entry) in indexes.iter().zip(group) {
+                    match get_charge(index) {
+                        Some(charge) => state.execute_charged(header, entry, charge, output),
+                        None => state.execute_shared(header, entry, output),
+                    }
+                }
             });
         }
         workers.lock().extend(worker);
@@ -124,12 +132,17 @@ pub(crate) fn run_phases(
     });
 
     let (mut workers, mut worker) = (workers.into_inner(), Worker::with_capacity(exclusive_task.len()));
-    worker.run_task(exclusive_task, entries, &budget, |group, output| {
+    worker.run_task(exclusive_task, entries, &budget, |indexes, group, output| {
         group.iter().for_each(|entry| state.prefetch_entry(entry));
-        group.iter().for_each(|entry| state.execute_exclusive(header, entry, output));
+        for (index, entry) in indexes.iter().zip(group) {
+            match get_charge(index) {
+                Some(charge) => state.execute_charged(header, entry, charge, output),
+                None => state.execute_exclusive(header, entry, output),
+            }
+        }
     });
     workers.push(worker);
     output.cost = workers.iter().map(|worker| worker.output.cost).sum();
-    output.fee_total = workers.iter().map(|worker| worker.output.fee_total).sum();
+    output.fee_total += workers.iter().map(|worker| worker.output.fee_total).sum::<u64>();
     if output.cost < budget.cost_limit { Ok(UnmergedReceipts(workers)) } else { Err(CostLimitReached) }
 }

@@ -1,5 +1,6 @@
 //! Compares everything that a validator publishes about a block with what the auditor computed.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytemuck::Pod;
@@ -82,7 +83,8 @@ fn compare_delta(delta: &StateDelta, audit: &Audit) -> Result<(), String> {
     if !delta.markets.is_sorted_by(|first, second| first.id < second.id) {
         return Err("a delta whose markets are not in ascending order".into());
     }
-    let mut tables = UncomparedTables(audit.result.iter_changes().collect());
+    let mut tables =
+        UncomparedTables(audit.result.iter_changes().map(|changes| (changes.table, changes)).collect());
     macro_rules! compare_global_tables {
         ($(($variant:ident, $field:ident, $record:ty, $snapshot_version:literal))*) => {
             $(tables.compare_table(to_auditor_table(TableId::$variant), &delta.$field)?;)*
@@ -104,7 +106,7 @@ fn compare_delta(delta: &StateDelta, audit: &Audit) -> Result<(), String> {
         tables.compare_table(Table::Seats(id), &market.seats)?;
         tables.compare_table(Table::Orders(id), &market.orders)?;
     }
-    tables.0.into_iter().try_for_each(|changes| match changes.iter_changed_records().next() {
+    tables.0.into_values().try_for_each(|changes| match changes.iter_changed_records().next() {
         Some((index, _)) => Err(describe_record("without", changes.table, index)),
         None => Ok(()),
     })
@@ -133,12 +135,11 @@ fn describe_record(relation: &str, table: Table, index: u32) -> String {
 }
 
 /// The auditor's changes that no table of the delta has been compared with.
-struct UncomparedTables<'a>(Vec<TableChanges<'a>>);
+struct UncomparedTables<'a>(BTreeMap<Table, TableChanges<'a>>);
 
 impl<'a> UncomparedTables<'a> {
     fn take_table(&mut self, table: Table) -> Option<TableChanges<'a>> {
-        let position = self.0.iter().position(|changes| changes.table == table)?;
-        Some(self.0.swap_remove(position))
+        self.0.remove(&table)
     }
 
     /// `delta` must hold each record that the auditor appended or gave another value, and none that it did not write.

@@ -14,6 +14,8 @@ use mesa_types::{Block, ChainId, Code, ExecutedBlock, ReceiptList, Slot};
 pub enum FaultKind {
     /// The scheduler drops a dependency, and the later transaction runs first.
     SchedulerRace,
+    /// The first pass takes a nonce and a fee before an earlier transaction that accesses the same records.
+    FirstPassRace,
     /// A bug in the primary's store or programs, which recurs in the tie-break.
     Ledger(LedgerFault),
     /// The same bug occurs once, as a hardware error would, and so not in the tie-break.
@@ -76,7 +78,8 @@ impl OutputFault {
 /// A name is not that of a [`FaultKind`].
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "fault kind is {0:?}, expected scheduler-race, forged-signature, auditor-bug, create-value, remove-gate, \
+    "fault kind is {0:?}, expected scheduler-race, first-pass-race, forged-signature, auditor-bug, create-value, \
+     remove-gate, \
      stall:MS, or one of stale-read, lost-write, wrong-merkle-node, program-bug, wrong-receipt, \
      delta-missing-record, delta-extra-record, delta-wrong-record, delta-missing-market and unhashed-code, \
      optionally prefixed with transient-"
@@ -105,6 +108,7 @@ impl FromStr for FaultKind {
         };
         let kind = match name {
             "scheduler-race" => Some(Self::SchedulerRace),
+            "first-pass-race" => Some(Self::FirstPassRace),
             "forged-signature" => Some(Self::ForgedSignature),
             "auditor-bug" => Some(Self::AuditorBug),
             "create-value" => Some(Self::CreateValue),
@@ -169,7 +173,7 @@ impl FaultInjector {
 /// The faults of one block.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ArmedFaults {
-    has_scheduler_race: bool,
+    inject_race: Option<fn(&mut PreparedBlock)>,
     /// Whether a race recurs, which needs the scheduler that its last occurrence disabled.
     pub(crate) enables_scheduler: bool,
     output_fault: Option<OutputFault>,
@@ -201,8 +205,8 @@ impl ArmedFaults {
                 vec![true; checks.len()]
             });
         }
-        if self.has_scheduler_race {
-            prepared.inject_scheduler_race();
+        if let Some(inject_race) = self.inject_race {
+            inject_race(&mut prepared);
         }
         executor.set_fault(self.ledger_fault);
         prepared
@@ -215,9 +219,12 @@ impl FaultInjector {
         let mut faults = ArmedFaults::default();
         for scheduled in self.0.iter().filter(|scheduled| scheduled.is_active(block.get_header().slot)) {
             match scheduled.fault.kind {
-                FaultKind::SchedulerRace => {
+                kind @ (FaultKind::SchedulerRace | FaultKind::FirstPassRace) => {
                     faults.enables_scheduler |= scheduled.has_occurred;
-                    faults.has_scheduler_race = true;
+                    faults.inject_race = Some(match kind {
+                        FaultKind::SchedulerRace => PreparedBlock::inject_scheduler_race,
+                        _ => PreparedBlock::inject_first_pass_race,
+                    });
                 }
                 FaultKind::Ledger(fault) | FaultKind::Transient(fault) => faults.ledger_fault = Some(fault),
                 FaultKind::Output(fault) | FaultKind::TransientOutput(fault) => {
@@ -242,9 +249,10 @@ impl FaultInjector {
         for scheduled in &mut self.0 {
             let is_active = scheduled.is_active(block.get_header().slot);
             let has_occurred = match scheduled.fault.kind {
-                FaultKind::SchedulerRace | FaultKind::Transient(_) | FaultKind::TransientOutput(_) => {
-                    is_active && is_disputed
-                }
+                FaultKind::SchedulerRace
+                | FaultKind::FirstPassRace
+                | FaultKind::Transient(_)
+                | FaultKind::TransientOutput(_) => is_active && is_disputed,
                 FaultKind::Stall(_) => is_active,
                 _ => false,
             };

@@ -9,10 +9,11 @@ use mesa_types::catalog::MarketOpening;
 use mesa_types::state::{Market, MarketDelta, MarketTables, Order, Seat};
 use mesa_types::{BlockClock, Hash, MarketId, Side, WalletId};
 
+use crate::book_commit::refresh_leaves;
+use crate::book_tree::{BookTree, ForestUpdate};
 use crate::expiry_queue::ExpiryQueue;
-use crate::merkle::HashedTree;
 use crate::order_queues::{OrderQueues, Predecessor};
-use crate::undo::{Journal, list_indexes};
+use crate::undo::Journal;
 use crate::vacancy::VacancySet;
 
 /// The prior values of one market.
@@ -51,8 +52,11 @@ pub(crate) struct Book {
     /// The indexes of the orders that have an `expiry_slot`.
     orders_by_expiry: ExpiryQueue,
     vacancies: VacancySet,
-    seat_tree: HashedTree,
-    order_tree: HashedTree,
+    seat_tree: BookTree,
+    order_tree: BookTree,
+    /// The market's leaf as of the last commit, and that of its masked opening.
+    pub(crate) leaf: Hash,
+    pub(crate) masked_leaf: Hash,
     undo: BookUndo,
 }
 
@@ -73,8 +77,10 @@ impl Book {
                 _ => book.store_order(index, *order, None),
             }
         }
-        let list_all = |length: usize| (0..length as u32).collect::<Vec<_>>();
-        book.rehash_tables(&list_all(tables.seats.len()), &list_all(tables.orders.len()));
+        let mut update = ForestUpdate::default();
+        book.add_to_update(0..tables.seats.len() as u32, 0..tables.orders.len() as u32, &mut update);
+        update.hash_trees();
+        refresh_leaves(&mut [&mut book]);
         book.take_undo();
         book
     }
@@ -238,19 +244,28 @@ impl Book {
             + usize::from(self.market != self.undo.market)
     }
 
-    /// Hashes the changes since the last commit, and returns them with their undo. Returns `None` if the market
+    /// Adds the changes since the last commit to `update`, and returns them with their undo. Returns `None` if the market
     /// existed before, and every record has its prior value.
-    pub(crate) fn commit_changes(&mut self, is_new: bool) -> Option<(MarketDelta, BookUndo)> {
+    pub(crate) fn take_changes<'a>(
+        &'a mut self,
+        is_new: bool,
+        update: &mut ForestUpdate<'a>,
+    ) -> Option<(MarketDelta, BookUndo)> {
         let undo = self.take_undo();
         let seats = undo.seats.compute_delta(|index| *self.get_seat(index));
         let orders = undo.orders.compute_delta(|index| self.get_order(index));
-        self.rehash_tables(&list_indexes(&seats), &list_indexes(&orders));
         let is_changed = is_new || self.market != undo.market || !seats.0.is_empty() || !orders.0.is_empty();
-        is_changed.then_some((MarketDelta { id: self.id, market: self.market, seats, orders }, undo))
+        let delta = MarketDelta { id: self.id, market: self.market, seats, orders };
+        self.add_to_update(
+            delta.seats.0.iter().map(|(index, _)| *index),
+            delta.orders.0.iter().map(|(index, _)| *index),
+            update,
+        );
+        is_changed.then_some((delta, undo))
     }
 
-    /// Reverts the latest commit.
-    pub(crate) fn roll_back(&mut self, undo: BookUndo) {
+    /// Reverts the latest commit, and adds the restored records to `update`.
+    pub(crate) fn roll_back<'a>(&'a mut self, undo: BookUndo, update: &mut ForestUpdate<'a>) {
         let (seats, orders) = (undo.seats.list_written(), undo.orders.list_written());
         let savepoint = Savepoint {
             market: undo.market,
@@ -261,8 +276,8 @@ impl Book {
         };
         self.undo = undo;
         self.revert_to_savepoint(&savepoint);
-        self.rehash_tables(&seats, &orders);
         self.take_undo();
+        self.add_to_update(seats, orders, update);
     }
 
     /// Marks the current records, for [`Self::revert_to_savepoint`] before the next commit.
@@ -305,11 +320,6 @@ impl Book {
         self.orders_by_seat.truncate(seat_count);
     }
 
-    /// Returns the market's leaf as of the last commit.
-    pub(crate) fn compute_leaf(&self) -> Hash {
-        self.get_opening().compute_leaf()
-    }
-
     pub(crate) fn get_opening(&self) -> MarketOpening {
         let (seats, orders) = (self.seat_tree.get_commitment(), self.order_tree.get_commitment());
         MarketOpening { market: self.market, seats, orders }
@@ -326,9 +336,13 @@ impl Book {
         std::mem::replace(&mut self.undo, empty)
     }
 
-    fn rehash_tables(&mut self, changed_seats: &[u32], changed_orders: &[u32]) {
-        let (seats, orders) = (&self.seats, &self.orders);
-        self.seat_tree.update_tree(seats.len() as u32, changed_seats, |index| seats[index as usize]);
-        self.order_tree.update_tree(orders.len() as u32, changed_orders, |index| orders[index as usize]);
+    fn add_to_update<'a>(
+        &'a mut self,
+        changed_seats: impl IntoIterator<Item = u32>,
+        changed_orders: impl IntoIterator<Item = u32>,
+        update: &mut ForestUpdate<'a>,
+    ) {
+        update.add_tree(&mut self.seat_tree, &self.seats, changed_seats);
+        update.add_tree(&mut self.order_tree, &self.orders, changed_orders);
     }
 }

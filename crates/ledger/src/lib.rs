@@ -5,6 +5,8 @@
 //! until its undo is discarded. This crate has no scheduler and verifies no signature; `mesa-executor` does.
 
 mod book;
+mod book_commit;
+mod book_tree;
 mod commitment;
 mod entry;
 mod excerpt;
@@ -36,6 +38,6 @@ pub use entry::{Entry, VerifiedTransaction, WriteSet};
 pub use fault::LedgerFault;
 pub use memory::{prefetch_bytes, prefetch_following_bytes, prefetch_for_write};
 pub use mesa_memory::StateSource;
-pub use programs::{ExecutionOutput, check_approval, check_capacity_approval};
+pub use programs::{Charge, ExecutionOutput, check_approval, check_capacity_approval};
 pub use receipt_proof::{compute_proven_result_hash, compute_subtree_roots, select_subtrees};
 pub use state::{InvalidState, State, TableLengths};

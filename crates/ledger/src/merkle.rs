@@ -2,14 +2,13 @@
 
 use std::ops::Range;
 
-use bytemuck::Pod;
 use mesa_memory::MappedVec;
 use mesa_types::Hash;
 use mesa_types::merkle::{ARITY, DEPTH};
 use mesa_types::state::TableCommitment;
 use rayon::prelude::*;
 
-use crate::hashing::{BATCH_SIZE, NODE_BYTES, hash_batch, hash_records};
+use crate::hashing::{BATCH_SIZE, NODE_BYTES, hash_batch};
 use crate::memory::prefetch_aligned;
 
 /// The number of leaves whose lower levels are hashed together, while their nodes are in the cache and the TLB.
@@ -174,7 +173,7 @@ fn split_by_subtree(mut indexes: &[u32], level: usize) -> impl Iterator<Item = &
     })
 }
 
-/// A tree that also stores its leaves, for tables whose leaves are hashes of their records.
+/// A tree that also stores its leaves, for the markets.
 pub(crate) struct HashedTree {
     leaves: MappedVec<Hash>,
     tree: MerkleTree,
@@ -189,21 +188,6 @@ impl Default for HashedTree {
 impl HashedTree {
     pub(crate) fn get_commitment(&self) -> TableCommitment {
         self.tree.get_commitment()
-    }
-
-    /// Rehashes the records at the sorted `changed` indexes. An index from `length` on was truncated.
-    pub(crate) fn update_tree<R: Pod>(
-        &mut self,
-        length: u32,
-        changed: &[u32],
-        read: impl Fn(u32) -> R + Sync,
-    ) {
-        self.update_leaves(length, changed, |batch, leaves| {
-            hash_records(
-                batch.iter().map(|&index| if index < length { read(index) } else { R::zeroed() }),
-                leaves,
-            );
-        });
     }
 
     /// Replaces the leaves at the sorted `changed` indexes with those that `compute_leaves` writes.

@@ -9,8 +9,8 @@ use mesa_types::masked_state::MaskedState;
 use mesa_types::merkle::compute_list_root;
 use mesa_types::payment_id::RECORDS_PER_PAGE;
 use mesa_types::state::{
-    Account, AccountListProof, AccountProof, Asset, Global, Limits, MarketDelta, PolicyProof, ProofQuery,
-    StateCommitment, StateTables, TableCommitment, TableDelta, TemporarySequence, TradeSequence, Wallet,
+    Account, AccountListProof, AccountProof, Asset, Global, Limits, PolicyProof, ProofQuery, StateCommitment,
+    StateTables, TableCommitment, TableDelta, TemporarySequence, TradeSequence, Wallet,
 };
 use mesa_types::tables::wrap_extension_tables;
 use mesa_types::{
@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use crate::book::{Book, BookUndo};
+use crate::book_commit::{commit_books, roll_back_books};
 use crate::commitment::{HashedGovernance, extend_commitment};
 use crate::entry::WriteSet;
 use crate::fault::{FaultTrigger, LedgerFault};
@@ -352,16 +353,7 @@ impl State {
                 (changed, delta)
             }))
         };
-        let commit_book = |book: &mut &mut Book| {
-            let is_new = book.id.to_index() >= checkpoint.market_count;
-            book.commit_changes(is_new)
-        };
-        let mut commit_books = || -> (Vec<MarketDelta>, Vec<BookUndo>) {
-            match is_parallel {
-                true => changed_books.par_iter_mut().filter_map(commit_book).unzip(),
-                false => changed_books.iter_mut().filter_map(commit_book).unzip(),
-            }
-        };
+        let mut commit_books = || commit_books(&mut changed_books, checkpoint.market_count, is_parallel);
         let mut commit_logs = || payment_logs.commit_changes();
         let ((accounts, (log_delta, log_undo)), (wallets, (markets, book_undos))) = match is_parallel {
             true => rayon::join(
@@ -447,9 +439,7 @@ impl State {
         let changed = assets.restore_records(&mut self.assets);
         self.asset_tree.update_table(&self.assets, &changed);
         let changed = Vec::from_iter(undo.books.iter().map(|(id, _)| id.0));
-        for (id, book_undo) in undo.books {
-            self.books[id.to_index()].get_mut().roll_back(book_undo);
-        }
+        roll_back_books(self.books.iter_mut().map(Mutex::get_mut), undo.books);
         self.books.truncate(market_count);
         self.rehash_markets(&changed);
     }
@@ -460,16 +450,15 @@ impl State {
     }
 
     fn rehash_markets(&mut self, changed: &[u32]) {
-        let update_tree = |tree: &mut HashedTree, compute_leaf: fn(&Book) -> Hash| {
+        let update_tree = |tree: &mut HashedTree, get_leaf: fn(&Book) -> Hash| {
             tree.update_leaves(self.books.len() as u32, changed, |batch, leaves| {
                 for (index, leaf) in batch.iter().zip(leaves) {
-                    *leaf =
-                        self.books.get(*index as usize).map_or(Hash::ZERO, |book| compute_leaf(&book.lock()));
+                    *leaf = self.books.get(*index as usize).map_or(Hash::ZERO, |book| get_leaf(&book.lock()));
                 }
             });
         };
-        update_tree(&mut self.market_tree, Book::compute_leaf);
-        update_tree(&mut self.masked_market_tree, |book| book.get_opening().to_masked().compute_leaf());
+        update_tree(&mut self.market_tree, |book| book.leaf);
+        update_tree(&mut self.masked_market_tree, |book| book.masked_leaf);
     }
 }
 

@@ -3,13 +3,15 @@
 use mesa_memory::Record;
 use mesa_types::state::TableDelta;
 use rayon::prelude::*;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use crate::table::Table;
 
 const PREFETCH_DISTANCE: usize = 24;
 /// The least number of records that one pool task copies: about 30 us of cache misses.
 const MIN_TASK_RECORD_COUNT: usize = 512;
+/// A journal reserves memory for at most this many distinct indexes.
+const MAX_RESERVED_INDEXES: usize = 64;
 
 /// Records copied before a block runs, sorted by index.
 ///
@@ -124,9 +126,11 @@ impl<R> Journal<R> {
         R: PartialEq,
     {
         // Most writes repeat an index, so dropping the repeats first leaves little to sort.
-        let mut seen_indexes = FxHashSet::default();
+        let mut seen_indexes =
+            FxHashSet::with_capacity_and_hasher(self.priors.len().min(MAX_RESERVED_INDEXES), FxBuildHasher);
         let first_writes = self.priors.iter().filter(|(index, _)| seen_indexes.insert(*index));
-        let mut changes = Vec::from_iter(first_writes.filter_map(|(index, prior)| {
+        let mut changes = Vec::with_capacity(self.priors.len().min(MAX_RESERVED_INDEXES));
+        changes.extend(first_writes.filter_map(|(index, prior)| {
             let record = read_record(*index);
             (*index >= self.length || record != *prior).then_some((*index, record))
         }));

@@ -125,14 +125,17 @@ fn the_bundle_of_a_repeated_payment_id_replays() {
 
 #[test]
 fn a_scheduler_race_is_settled_and_execution_resumes_serially() {
-    [0, PADDING_COUNT].into_iter().for_each(assert_race_settles);
+    for padding_count in [0, PADDING_COUNT] {
+        assert_race_settles("scheduler-race", padding_count, 1);
+        assert_race_settles("first-pass-race", padding_count, 4);
+    }
 }
 
-fn assert_race_settles(padding_count: usize) {
-    let (test, mut chain) = start_with_fault("scheduler-race");
+fn assert_race_settles(kind: &str, padding_count: usize, first_wrong_index: u32) {
+    let (test, mut chain) = start_with_fault(kind);
     assert_veto_settles(&test, &append_target_block(&mut chain, padding_count));
     let report = replay_incident(&test, chain.slot);
-    assert_eq!(report.first_differing_transaction.unwrap().index, 1);
+    assert_eq!(report.first_differing_transaction.unwrap().index, first_wrong_index);
     assert!(report.replay_matches_auditor && !report.replay_matches_primary);
 
     test.assert_executes(&append_target_block(&mut chain, padding_count));

@@ -3,6 +3,7 @@
 //! Every program finishes its checks before its first write, except `settle` and `atomic_batch`, which revert their own.
 
 mod atomic_batch;
+mod charging;
 mod freezing;
 mod governance;
 mod guardians;
@@ -23,6 +24,7 @@ use mesa_types::{
     ReceiptList, Resource, RuleSet, TransactionId, WalletId,
 };
 
+pub use self::charging::Charge;
 pub use self::governance::{check_approval, check_capacity_approval};
 use crate::entry::{Entry, VerifiedTransaction};
 use crate::fault::LedgerFault;
@@ -143,23 +145,8 @@ impl State {
         output: &mut ExecutionOutput,
     ) -> Result<Option<&'a VerifiedTransaction>, Failure> {
         let transaction = entry.transaction.as_ref().map_err(|(code, _)| *code)?;
-        let mut context = Context {
-            state: self,
-            clock: header.get_clock(),
-            height: header.height,
-            rules_version: header.rules_version,
-            rules: RuleSet::from_version(header.rules_version),
-            transaction,
-            transaction_id: &entry.id,
-            output,
-            event_limit: usize::MAX,
-            record_index: None,
-        };
-        let sender = context.check_rejection()?;
-        context.consume_nonce(&sender)?;
-        context.check_approvals(&sender)?;
-        context.take_fee()?;
-        require_condition(transaction.is_declared, Code::UndeclaredResource)?;
+        let mut context = Context::new(self, header, entry, output)?;
+        context.charge_sender()?;
         if let Some(position) = transaction.body.get_identity().get_position() {
             return context.run_with_ids(position).map(|()| None);
         }
@@ -276,8 +263,40 @@ struct Context<'a> {
     record_index: Option<u64>,
 }
 
-impl Context<'_> {
-    /// Runs an instruction that has a payment id, or is in an atomic batch. None of those writes the registry.
+impl<'a> Context<'a> {
+    /// Fails with the code of an entry that is rejected whatever the state.
+    #[inline(always)]
+    fn new(
+        state: &'a State,
+        header: &BlockHeader,
+        entry: &'a Entry,
+        output: &'a mut ExecutionOutput,
+    ) -> Result<Self, Code> {
+        Ok(Self {
+            state,
+            clock: header.get_clock(),
+            height: header.height,
+            rules_version: header.rules_version,
+            rules: RuleSet::from_version(header.rules_version),
+            transaction: entry.transaction.as_ref().map_err(|(code, _)| *code)?,
+            transaction_id: &entry.id,
+            output,
+            event_limit: usize::MAX,
+            record_index: None,
+        })
+    }
+
+    /// Runs the steps that precede the instruction. They access only the signers' records and the fee account.
+    #[inline(always)]
+    fn charge_sender(&mut self) -> Result<(), Code> {
+        let sender = self.check_rejection()?;
+        self.consume_nonce(&sender)?;
+        self.check_approvals(&sender)?;
+        self.take_fee()?;
+        require_condition(self.transaction.is_declared, Code::UndeclaredResource)
+    }
+
+    /// Runs an instruction that has a payment id, is in an atomic batch, or was charged earlier. None of those writes the registry.
     #[inline(never)]
     fn run_shared_instruction(&mut self, instruction: &Instruction) -> Outcome {
         let completion = self.run_instruction(instruction)?;
