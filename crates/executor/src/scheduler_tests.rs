@@ -95,9 +95,9 @@ fn sampled_interleavings_of_random_blocks_equal_the_serial_result() {
         let mut random = StdRng::seed_from_u64(rules_version.into());
         let mut chain = Chain { rules_version, ..Chain::new(PROFILE.wallet_count, |_| {}) };
         let (mut shared_count, mut exclusive_count, mut charged_count) = (0, 0, 0);
-        for _ in 0..300 {
-            let entries =
-                Generator::new(&mut random, PROFILE, &chain).generate_entries(PROFILE.max_entry_count);
+        // The shorter blocks have fewer entries in the registry's component.
+        for entry_count in [PROFILE.max_entry_count, PROFILE.max_entry_count / 3].repeat(200) {
+            let entries = Generator::new(&mut random, PROFILE, &chain).generate_entries(entry_count);
             let block = chain.build_block(&entries);
             let (expected, _) = execute_block(&chain, &block, Strategy::Serial);
             let (prepared, mut state) = (prepare_block(&block, Strategy::Parallel), chain.load_state());
