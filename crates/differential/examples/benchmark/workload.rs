@@ -14,11 +14,17 @@ pub struct WorkloadArguments {
     wallets: u32,
     #[arg(long, default_value_t = 20_000_000)]
     accounts: u64,
+    /// 1,000 for `many-markets` and `national`.
+    #[arg(long, default_value_t = 12)]
+    markets: u32,
     #[arg(long, value_enum, value_delimiter = ',', default_value = "reference")]
     pub workload: Vec<WorkloadName>,
     /// Transactions per block.
     #[arg(long, value_delimiter = ',', default_value = "1000,8000")]
     pub block_size: Vec<usize>,
+    /// Transactions per second, which places the workload's bursts.
+    #[arg(long, default_value_t = 400_000)]
+    rate: u64,
     /// Blocks per measurement.
     #[arg(long, default_value_t = 100)]
     blocks: usize,
@@ -35,7 +41,7 @@ pub struct WorkloadArguments {
 
 impl WorkloadArguments {
     fn get_layout(&self) -> StateLayout {
-        StateLayout::new(self.wallets, self.accounts).unwrap()
+        StateLayout::new_with_markets(self.wallets, self.accounts, self.markets).unwrap()
     }
 
     pub fn build_genesis(&self) -> Chain {
@@ -48,7 +54,7 @@ impl WorkloadArguments {
     pub fn build_blocks(&self, genesis: &Chain, name: WorkloadName, block_size: usize) -> Vec<Block> {
         let (layout, mut nonces) = (self.get_layout(), HashMap::new());
         let operations =
-            Workload { name, rate: 400_000, duration_us: u64::MAX, seed: 1 }.generate_operations(layout);
+            Workload { name, rate: self.rate, duration_us: u64::MAX, seed: 1 }.generate_operations(layout);
         let bodies = operations.unwrap().filter_map(|operation| {
             let (instruction, cosigners) =
                 operation.build_instruction(&layout, mesa_types::Slot::GENESIS).unwrap();
