@@ -1,6 +1,7 @@
 //! Forwards signed transactions at high rates: connects a [`Router`] to one submission stream per validator.
 
 use std::convert::Infallible;
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -49,6 +50,8 @@ pub struct ForwarderOptions {
     pub early_outcomes: bool,
     /// See [`Router::hedges_refusals`].
     pub hedges_refusals: bool,
+    /// See [`Selector::max_preferred_count`](crate::routing::Selector::max_preferred_count).
+    pub max_preferred_count: Option<NonZeroUsize>,
 }
 
 impl Default for ForwarderOptions {
@@ -60,6 +63,7 @@ impl Default for ForwarderOptions {
             send_interval: Duration::from_millis(1),
             early_outcomes: false,
             hedges_refusals: false,
+            max_preferred_count: None,
         }
     }
 }
@@ -158,6 +162,7 @@ pub fn start_forwarder_with_key(
     }
     let mut router = Router::new(addresses.len(), options.hedge_delay, options.timeout);
     router.hedges_refusals = options.hedges_refusals;
+    router.get_selector().max_preferred_count = options.max_preferred_count.map_or(usize::MAX, usize::from);
     let state = State {
         router,
         copies: vec![FxHashMap::default(); addresses.len()],

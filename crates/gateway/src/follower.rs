@@ -8,13 +8,15 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use crossbeam_channel::Sender;
 use mesa_files::replace_file;
-use mesa_storage::{ChainPosition, ChainStore, StoredBlock};
+use mesa_node::feed::protocol::FeedMessage;
+use mesa_storage::{ChainPosition, ChainStore, ReadLevel, StoredBlock};
 use mesa_sync::{ChainConflict, ChainVerifier, check_adjacent_blocks};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::Receiver;
 
 use crate::Role;
 use crate::block_log::{ArchiveLog, ConfirmedBlock};
+use crate::early_outcomes::EarlyOutcomes;
 use crate::freshness::Freshness;
 use crate::link::LinkEvent;
 use crate::monitor::BlockMetrics;
@@ -28,6 +30,49 @@ const CONFLICT_FILE_NAME: &str = "abandoned-chain";
 const PUSH_TIMEOUT: Duration = Duration::from_millis(200);
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
+/// What sources push to a gateway.
+pub(crate) struct Pushes {
+    pub upstream: Upstream,
+    pub events: Receiver<LinkEvent>,
+    pub early_outcomes: EarlyOutcomes,
+    /// Those of the links of `early_outcomes`.
+    pub outcome_events: Receiver<LinkEvent>,
+    pub store: Arc<ChainStore>,
+}
+
+impl Pushes {
+    /// Returns verified descendants of `tip`, and meanwhile sends unconfirmed ones to `publisher`. It is safe to cancel.
+    async fn receive_confirmed(
+        &mut self,
+        tip: &ChainPosition,
+        publisher: &Sender<ReceivedBlock>,
+    ) -> Option<Vec<StoredBlock>> {
+        loop {
+            let delivery = tokio::select! {
+                event = self.events.recv() => self.upstream.handle_event(event?, tip, Instant::now()),
+                event = self.outcome_events.recv() => match event? {
+                    (index, Some(FeedMessage::Receipts(proof))) => {
+                        self.early_outcomes.remove_published(self.store.get_position(ReadLevel::Confirmed).height);
+                        self.early_outcomes.handle_proof(index, proof);
+                        None
+                    }
+                    (index, message) => message
+                        .and_then(|message| self.upstream.handle_separate_result(index, message, tip, Instant::now())),
+                },
+            };
+            match delivery {
+                Some(Delivery::Confirmed(blocks)) => return Some(blocks),
+                Some(Delivery::Unconfirmed(chain)) => {
+                    let block = chain.last().expect("the chain ends with the new block").clone();
+                    publisher.try_send(ReceivedBlock::Unconfirmed(chain)).ok();
+                    self.early_outcomes.request_receipts(&block, self.upstream.list_subscribed());
+                }
+                None => {}
+            }
+        }
+    }
+}
+
 pub(crate) struct Follower {
     pub data_directory: PathBuf,
     pub log: ArchiveLog,
@@ -38,7 +83,7 @@ pub(crate) struct Follower {
     pub tip: ChainPosition,
     pub blocks: Sender<ReceivedBlock>,
     /// `None` on an archive, which only polls.
-    pub upstream: Option<(Upstream, Receiver<LinkEvent>)>,
+    pub pushes: Option<Pushes>,
     pub metrics: BlockMetrics,
 }
 
@@ -69,7 +114,7 @@ impl Follower {
                 }
                 None => continue,
             };
-            self.upstream.iter_mut().for_each(|(upstream, _)| upstream.advance_tip(&blocks));
+            self.pushes.iter_mut().for_each(|pushes| pushes.upstream.advance_tip(&blocks));
             let blocks: Vec<_> = blocks.into_iter().map(ConfirmedBlock::from).collect();
             self.sources.sets.store_new_proofs().context("cannot write the set proofs")?;
             if self.sources.config.role == Role::Archive {
@@ -83,8 +128,13 @@ impl Follower {
             if self.log.was_empty && self.sources.is_at_tip && has_reached_reports {
                 self.log.mark_complete().context("cannot write the block log")?;
             }
+            let results = Vec::from_iter(blocks.iter().map(|block| block.result));
+            let has_confirmation = blocks.last().is_some_and(|block| block.confirmation.is_some());
             if !blocks.into_iter().all(|block| self.send_block(block)) {
                 break;
+            }
+            if let Some(pushes) = self.pushes.as_mut().filter(|_| has_confirmation) {
+                pushes.early_outcomes.handle_confirmed(&results);
             }
         }
         Ok(())
@@ -98,20 +148,11 @@ impl Follower {
         poll_time: &mut Instant,
     ) -> Option<Result<Vec<StoredBlock>, ChainConflict>> {
         let accepts_pushes = is_tip_recent && self.sources.find_unproven_set().is_none();
-        let Self { sources, upstream, tip, blocks, metrics, runtime, .. } = self;
+        let Self { sources, pushes, tip, blocks, metrics, runtime, .. } = self;
         let receive_pushed = async {
-            let (upstream, events) = upstream
-                .as_mut()
-                .filter(|(upstream, _)| accepts_pushes && !upstream.requires_polling(tip))?;
-            loop {
-                match upstream.handle_event(events.recv().await?, tip, Instant::now()) {
-                    Some(Delivery::Confirmed(blocks)) => return Some(blocks),
-                    Some(Delivery::Unconfirmed(chain)) => {
-                        drop(blocks.try_send(ReceivedBlock::Unconfirmed(chain)))
-                    }
-                    None => {}
-                }
-            }
+            let pushes =
+                pushes.as_mut().filter(|pushes| accepts_pushes && !pushes.upstream.requires_polling(tip))?;
+            pushes.receive_confirmed(tip, blocks).await
         };
         let poll_sources = async {
             if Instant::now() < *poll_time {

@@ -51,7 +51,13 @@ impl Forwarding {
         let validators = config.iter_sources().filter(|(validator, _)| validator.is_some());
         let addresses = Vec::from_iter(validators.map(|(_, address)| address.to_owned()));
         let capacity = config.tuning.mempool_capacity;
-        let options = ForwarderOptions { capacity, hedges_refusals: true, ..Default::default() };
+        let options = ForwarderOptions {
+            capacity,
+            hedges_refusals: true,
+            send_interval: Duration::from_micros(config.tuning.forwarding_pause_us.unwrap_or(0)),
+            max_preferred_count: config.tuning.site_origin_count,
+            ..Default::default()
+        };
         let (forwarder, events) = start_forwarder(&addresses, sets.get_latest().get_chain_id(), options)?;
         let (pending, rules_version) = (PendingTable::new(capacity).into(), LATEST_RULES_VERSION.into());
         let distant_report_signal = Notify::new();

@@ -45,12 +45,18 @@ pub(crate) struct Freshness {
     confirmed_reports: watch::Sender<ReportTimes>,
     /// Whether `confirmed_reports` are too old to end a catch-up, although they may not have expired. Their lock guards it.
     is_lagging: AtomicBool,
-    finalized_reports: watch::Sender<ReportTimes>,
+    finalized_reports: Mutex<ReportTimes>,
     /// By validator, the first confirmed height that it has reported to this process.
     first_reported_heights: Mutex<Vec<Option<u64>>>,
-    /// When the latest read barrier began. Validators are asked for their finalized height only on demand.
+    /// When the latest read barrier began.
     barrier_time: watch::Sender<Instant>,
+    /// The same for the latest one that asks the validators for their finalized heights.
+    height_request_time: watch::Sender<Instant>,
+    /// Every barrier that began before this has passed.
+    passed_time: watch::Sender<Instant>,
     passed_barrier_count: AtomicU64,
+    /// The rounds of root reports that have passed.
+    pub passed_round_count: AtomicU64,
 }
 
 /// Whether the `stakes` whose `flags` are set hold over 1/3 of the total.
@@ -58,6 +64,10 @@ fn includes_honest_stake(stakes: &[u64], flags: impl Iterator<Item = bool>) -> b
     let selected: u128 =
         stakes.iter().zip(flags).filter(|(_, flag)| *flag).map(|(stake, _)| u128::from(*stake)).sum();
     3 * selected > stakes.iter().copied().map(u128::from).sum()
+}
+
+fn raise_time(sender: &watch::Sender<Instant>, time: Instant) {
+    sender.send_if_modified(|current| std::mem::replace(current, time.max(*current)) < time);
 }
 
 /// Checks that `addresses`, in the order of `stakes`, can show that the archive is current. A longer list is of a
@@ -80,6 +90,7 @@ pub(crate) fn check_validator_addresses(addresses: &[String], stakes: &[u64]) ->
 
 impl Freshness {
     pub fn new(sets: SetHistory, address_count: usize, stall_timeout: Duration) -> Self {
+        let now = Instant::now();
         Self {
             sets,
             confirmed_slot: AtomicU64::new(0),
@@ -90,10 +101,13 @@ impl Freshness {
             publications: watch::Sender::new(()),
             confirmed_reports: watch::Sender::new(vec![None; address_count]),
             is_lagging: AtomicBool::new(false),
-            finalized_reports: watch::Sender::new(vec![None; address_count]),
+            finalized_reports: Mutex::new(vec![None; address_count]),
             first_reported_heights: Mutex::new(vec![None; address_count]),
-            barrier_time: watch::Sender::new(Instant::now()),
+            barrier_time: watch::Sender::new(now),
+            height_request_time: watch::Sender::new(now),
+            passed_time: watch::Sender::new(now),
             passed_barrier_count: AtomicU64::new(0),
+            passed_round_count: AtomicU64::new(0),
         }
     }
 
@@ -177,13 +191,53 @@ impl Freshness {
 
     /// Waits until the store has every block that was finalized anywhere before this call.
     pub async fn wait_for_barrier(&self) {
-        let (start_time, mut reports) = (Instant::now(), self.finalized_reports.subscribe());
-        self.barrier_time.send_modify(|time| *time = start_time.max(*time));
-        let has_passed = |reports: &ReportTimes| {
-            self.chain_end.get().is_some() || self.has_reports(reports, |time| time > start_time)
-        };
-        reports.wait_for(has_passed).await.expect("self owns the sender");
+        let (start_time, mut passed_times) = (Instant::now(), self.passed_time.subscribe());
+        raise_time(&self.barrier_time, start_time);
+        // An archive has no rounds of root reports.
+        if self.barrier_time.is_closed() {
+            self.request_signed_heights();
+        }
+        let has_passed = |time: &Instant| self.chain_end.get().is_some() || *time > start_time;
+        passed_times.wait_for(has_passed).await.expect("self owns the sender");
         self.passed_barrier_count.fetch_add(1, Ordering::SeqCst);
+    }
+
+    /// Returns the start of the latest barrier. The receiver must pass each, or call [`Self::request_signed_heights`].
+    pub fn subscribe_to_barriers(&self) -> watch::Receiver<Instant> {
+        self.barrier_time.subscribe()
+    }
+
+    pub fn subscribe_to_publications(&self) -> watch::Receiver<()> {
+        self.publications.subscribe()
+    }
+
+    /// Asks for the validators' finalized heights, unless every barrier has passed. Each runs its own barrier first.
+    pub fn request_signed_heights(&self) {
+        let barrier_time = *self.barrier_time.borrow();
+        if barrier_time >= *self.passed_time.borrow() {
+            raise_time(&self.height_request_time, barrier_time);
+        }
+    }
+
+    /// Records that the store has every block that was finalized anywhere before `time`.
+    pub fn pass_barriers(&self, time: Instant) {
+        raise_time(&self.passed_time, time);
+    }
+
+    /// Returns the validators of `slot` if they are the current ones, and are known to have this chain.
+    pub fn find_current_committee(&self, slot: Slot) -> Option<Arc<Committee>> {
+        Some(self.get_committee())
+            .filter(|committee| committee.get_set().start_slot <= slot && self.is_current())
+    }
+
+    /// Records that the store has the finalized height that validator `index` reported after `request_time`.
+    fn record_finalized_report(&self, index: usize, request_time: Instant) {
+        let mut reports = self.finalized_reports.lock();
+        reports[index] = reports[index].max(Some(request_time));
+        let mut times = Vec::from_iter(reports.iter().flatten().copied());
+        times.sort_unstable();
+        let count = times.partition_point(|min_time| self.has_reports(&reports, |time| time >= *min_time));
+        times[..count].last().inspect(|time| self.pass_barriers(**time));
     }
 
     pub fn count_passed_barriers(&self) -> u64 {
@@ -247,7 +301,7 @@ impl Freshness {
             ReadLevel::Confirmed => Commitment::Confirmed,
             ReadLevel::Finalized => Commitment::Finalized,
         };
-        let mut barriers = self.barrier_time.subscribe();
+        let mut barriers = self.height_request_time.subscribe();
         let mut last_failure = None;
         loop {
             if level == ReadLevel::Finalized {
@@ -284,7 +338,8 @@ impl Freshness {
             };
             if !is_accepted {
                 tokio::time::sleep(POLL_INTERVAL).await;
-                if barriers.borrow().elapsed() < self.stall_timeout {
+                let barrier_time = *barriers.borrow();
+                if barrier_time.elapsed() < self.stall_timeout && barrier_time >= *self.passed_time.borrow() {
                     barriers.mark_changed();
                 }
             }
@@ -308,9 +363,7 @@ impl Freshness {
             return false;
         }
         match level {
-            ReadLevel::Finalized => self
-                .finalized_reports
-                .send_modify(|reports| reports[index] = reports[index].max(Some(request_time))),
+            ReadLevel::Finalized => self.record_finalized_report(index, request_time),
             ReadLevel::Confirmed => self.record_confirmed_report(index, request_time),
         }
         true
@@ -351,13 +404,13 @@ mod tests {
     #[test]
     fn a_barrier_needs_later_reports_from_over_a_third_of_the_stake() {
         let freshness = build_freshness();
-        freshness.finalized_reports.send_replace(vec![Some(Instant::now()); 4]);
+        (0..4).for_each(|index| freshness.record_finalized_report(index, Instant::now()));
         let mut barrier = Box::pin(freshness.wait_for_barrier());
         assert_eq!((&mut barrier).now_or_never(), None);
-        let later_time = Some(Instant::now() + Duration::from_millis(1));
-        freshness.finalized_reports.send_modify(|reports| reports[0] = later_time);
+        let later_time = Instant::now() + Duration::from_millis(1);
+        freshness.record_finalized_report(0, later_time);
         assert_eq!((&mut barrier).now_or_never(), None);
-        freshness.finalized_reports.send_modify(|reports| reports[3] = later_time);
+        freshness.record_finalized_report(3, later_time);
         assert_eq!(barrier.now_or_never(), Some(()));
     }
 

@@ -1,6 +1,7 @@
 //! A gateway or an archive as monitoring sees it.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::SystemTime;
 
 use axum::extract::State;
@@ -22,13 +23,15 @@ use crate::node::GatewayNode;
 pub(crate) struct BlockMetrics {
     pub pushed: Counter,
     pub polled: Counter,
+    pub proven: Counter,
     pub publication_delays: Histogram,
 }
 
 impl Default for BlockMetrics {
     fn default() -> Self {
         let publication_delays = Histogram::new(exponential_buckets(0.000_25, 2.0, 13));
-        Self { pushed: Counter::default(), polled: Counter::default(), publication_delays }
+        let [pushed, polled, proven] = Default::default();
+        Self { pushed, polled, proven, publication_delays }
     }
 }
 
@@ -105,9 +108,12 @@ impl MonitoredNode for GatewayMonitor {
     fn collect_metrics(&self, scrape: &mut Scrape) {
         let Some(forwarding) = &self.node.forwarding else { return };
         let (blocks, router) = (&self.node.block_metrics, forwarding.forwarder.get_statistics());
+        let round_count = self.node.freshness.passed_round_count.load(Ordering::Relaxed);
         for (name, help, value) in [
+            ("gateway_passed_rounds", "Rounds to a quorum that finalized reads can use", round_count),
             ("gateway_pushed_blocks", "Confirmed blocks that a source pushed", blocks.pushed.get()),
             ("gateway_polled_blocks", "Confirmed blocks that the gateway requested", blocks.polled.get()),
+            ("gateway_proven_blocks", "Blocks whose receipts a source proved in time", blocks.proven.get()),
             ("gateway_forwarded_transactions", "Transactions passed to validators", router.submitted_count),
             ("gateway_hedged_transactions", "Copies sent after a delay", router.hedged_count),
             ("gateway_failed_over_transactions", "Copies sent after a failure", router.failed_over_count),

@@ -74,7 +74,7 @@ impl Node for GatewayNode {
     }
 
     fn serve_follower(&self, socket: FollowerSocket) -> BoxFuture<'_, ()> {
-        Box::pin(self.feed.serve_follower(socket))
+        Box::pin(self.feed.serve_follower(socket, self))
     }
 
     fn wait_for_read_barrier(&self) -> BoxFuture<'_, Result<(), Unavailable>> {

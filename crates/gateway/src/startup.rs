@@ -31,14 +31,16 @@ use tokio::sync::Semaphore;
 
 use crate::block_log::{ArchiveLog, open_log, read_blocks};
 use crate::dispute::Dispute;
+use crate::early_outcomes::EarlyOutcomes;
 use crate::execution::{Execution, MAX_RUNNING_BLOCKS};
-use crate::follower::{Follower, read_conflict, repair_history};
+use crate::follower::{Follower, Pushes, read_conflict, repair_history};
 use crate::forwarding::Forwarding;
 use crate::freshness::{Freshness, check_validator_addresses};
 use crate::link::start_links;
 use crate::monitor::GatewayMonitor;
 use crate::node::GatewayNode;
 use crate::publisher::{Publisher, ReceivedBlock};
+use crate::root_rounds::RootRounds;
 use crate::sealed::{Replay, Seal, prove_snapshot};
 use crate::sets::StoredSets;
 use crate::sources::Sources;
@@ -130,6 +132,9 @@ fn run_until_failure(config: &GatewayConfig) -> anyhow::Result<()> {
     }
     let (serve_clients, handle) = (server.clone().serve_connections(listener), runtime.handle().clone());
     startup.freshness.start_polling(chain_id, &config.validator_addresses, &store, upstream_handle);
+    if startup.is_gateway() {
+        RootRounds::start(config, startup.freshness.clone(), store.clone(), upstream_handle);
+    }
 
     let (block_sender, blocks) = bounded(MAX_RUNNING_BLOCKS);
     let height = store.get_position(ReadLevel::Confirmed).height;
@@ -151,7 +156,7 @@ fn run_until_failure(config: &GatewayConfig) -> anyhow::Result<()> {
         })?;
     } else {
         handle.spawn(serve_clients);
-        let follower = startup.build_follower(&publisher.node, log, block_sender, upstream_handle);
+        let follower = startup.build_follower(&publisher, log, block_sender, upstream_handle);
         supervisor.spawn_thread("follower", move || follower.follow_chain(logged_blocks))?;
         supervisor.spawn_thread("publisher", || publisher.publish_blocks())?;
     }
@@ -355,19 +360,34 @@ impl Startup<'_> {
     /// Builds the follower of a chain that has not ended. A gateway's also receives pushed blocks.
     fn build_follower(
         &self,
-        node: &GatewayNode,
+        Publisher { node, server, .. }: &Publisher,
         log: ArchiveLog,
         blocks: Sender<ReceivedBlock>,
         upstream_handle: &Handle,
     ) -> Follower {
-        let upstream = self.is_gateway().then(|| {
-            let addresses = self.config.iter_sources().map(|(_, address)| address);
-            let (links, events) = start_links(addresses, FEED_TIMEOUT, upstream_handle);
+        let pushes = self.is_gateway().then(|| {
+            let [(links, events), (outcome_links, outcome_events)] = [(); 2].map(|()| {
+                start_links(
+                    self.config.iter_sources().map(|(_, address)| address),
+                    FEED_TIMEOUT,
+                    upstream_handle,
+                )
+            });
             let preferences = self.config.iter_sources().map(|(validator, _)| validator.is_none());
-            (Upstream::new(self.sets.history.clone(), links.into_iter().zip(preferences)), events)
+            Pushes {
+                upstream: Upstream::new(self.sets.history.clone(), links.into_iter().zip(preferences)),
+                events,
+                early_outcomes: EarlyOutcomes::new(
+                    server.clone(),
+                    outcome_links,
+                    node.block_metrics.proven.clone(),
+                ),
+                outcome_events,
+                store: node.store.clone(),
+            }
         });
         Follower {
-            upstream,
+            pushes,
             metrics: node.block_metrics.clone(),
             data_directory: self.config.data_directory.clone(),
             log,

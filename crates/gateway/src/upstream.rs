@@ -10,8 +10,8 @@ use anyhow::ensure;
 use bytes::Bytes;
 use mesa_crypto::SetHistory;
 use mesa_node::feed::protocol::{FeedMessage, FeedRequest};
-use mesa_storage::{BlockSummary, ChainPosition, StoredBlock};
-use mesa_sync::{BatchBlock, ReceiptCheck, verify_linked_blocks};
+use mesa_storage::{ChainPosition, StoredBlock};
+use mesa_sync::verify_pushed_blocks;
 use mesa_types::{Block, BlockHeader, BlockId, BlockResult, Confirmation, Slot};
 
 use crate::link::{Link, LinkEvent};
@@ -131,7 +131,7 @@ impl Upstream {
                 }
                 delivery
             }
-            Some(FeedMessage::Unsubscribed | FeedMessage::Sync(_)) | None => {
+            Some(_) | None => {
                 self.unsubscribe_source(index, now);
                 Ok(None)
             }
@@ -141,6 +141,24 @@ impl Upstream {
             self.unsubscribe_source(index, now);
             None
         })
+    }
+
+    /// Like [`Self::handle_event`], for a result on the source's connection without blocks. It is no sample.
+    pub fn handle_separate_result(
+        &mut self,
+        index: usize,
+        message: FeedMessage,
+        tip: &ChainPosition,
+        now: Instant,
+    ) -> Option<Delivery> {
+        let is_accepted =
+            self.sources[index].is_subscribed && matches!(message, FeedMessage::Confirmed { .. });
+        is_accepted.then(|| self.handle_event((index, Some(message)), tip, now))?
+    }
+
+    /// Lists the indexes of the sources that push blocks.
+    pub fn list_subscribed(&self) -> Vec<usize> {
+        (0..self.sources.len()).filter(|index| self.sources[*index].is_subscribed).collect()
     }
 
     /// Call it with every extension of the tip, pushed or not.
@@ -224,15 +242,14 @@ impl Upstream {
             tip.block_id
         );
         check_slots(tip, parts.iter().map(|(_, block)| block.get_header()))?;
-        let build_block = |(block_height, (result, block)): (u64, (BlockResult, &Block))| BatchBlock {
-            summary: BlockSummary { header: *block.get_header(), result },
-            payload: block.get_payload().to_vec(),
-            receipts: Vec::new(),
+        let build_block = |(block_height, (result, block)): (u64, (BlockResult, &Block))| StoredBlock {
+            block: block.clone(),
+            result,
+            receipts: Default::default(),
             confirmation: (block_height == height).then(|| (*confirmation).clone()),
         };
-        let blocks = heights.clone().zip(parts).map(build_block).collect();
-        let blocks =
-            verify_linked_blocks(&self.sets, &heights, blocks, result.compute_hash(), ReceiptCheck::Omit)?;
+        let blocks = Vec::from_iter(heights.clone().zip(parts).map(build_block));
+        verify_pushed_blocks(&self.sets, heights.start, &blocks)?;
         source.delivered_height = height;
         Ok(Some(Delivery::Confirmed(blocks)))
     }
@@ -252,8 +269,7 @@ impl Upstream {
         {
             self.catch_up_slot = confirmation.vote.slot;
         }
-        let mut subscribed =
-            Vec::from_iter((0..self.sources.len()).filter(|index| self.sources[*index].is_subscribed));
+        let mut subscribed = self.list_subscribed();
         subscribed.sort_by_key(|index| self.sources[*index].delivered_height);
         let has_preferred = subscribed.iter().any(|index| self.sources[*index].is_preferred);
         let source = &mut self.sources[index];

@@ -8,9 +8,20 @@ use std::time::Duration;
 /// Prefixes of the threads that do not preempt another one when they wake up.
 const BATCH_THREADS: [&str; 6] =
     ["worker", "executor", "auditor", "guard-verify", "storage-history", "storage-state"];
-/// Prefixes of the other threads on a vote's path. From Linux 6.12, their short slice lets them preempt at once.
-const URGENT_THREADS: [&str; 7] =
-    ["consensus", "net-io", "log-writer", "mempool", "committer", "rpc", "guard"];
+/// Prefixes of the other threads on the path of a vote or of a gateway's outcome. From Linux 6.12, their short slice
+/// lets them preempt at once.
+const URGENT_THREADS: [&str; 10] = [
+    "consensus",
+    "net-io",
+    "log-writer",
+    "mempool",
+    "committer",
+    "rpc",
+    "guard",
+    "upstream",
+    "follower",
+    "publisher",
+];
 /// The shortest slice that Linux accepts.
 const URGENT_SLICE: Duration = Duration::from_micros(100);
 /// A thread has its name only once it has run.

@@ -25,6 +25,18 @@ pub struct Tuning {
     pub broadcast_interval_ms: Option<u8>,
     /// The lane's bytes per block from which it is broadcast, instead of sent to the next leaders (`docs/lanes.md`).
     pub min_broadcast_bytes: Option<usize>,
+    /// Makes a gateway forward only to this many of its nearest healthy validators, those with the lowest ids, so that the
+    /// gateways of a site agree. Fewer lanes can send more often, but each origin then admits and uploads more
+    /// (`journal/gateway-latency.md`). By default a gateway uses all of them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub site_origin_count: Option<std::num::NonZeroUsize>,
+    /// The least mean interval between two messages of a gateway to one validator. A pause saves messages, and delays
+    /// transactions (`journal/gateway-latency.md`). Set it if the validators lack CPU time for many gateways.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub forwarding_pause_us: Option<u64>,
+    /// The least interval between a gateway's rounds for finalized reads. Each costs every validator a signed reply.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub read_round_interval_ms: Option<u64>,
     /// The sum of cost bounds up to which this validator fills its blocks. A transfer has about 330.
     pub block_cost_target: u64,
     /// A snapshot is written after this many transactions.
@@ -81,6 +93,9 @@ impl Default for Tuning {
             forward_interval_ms: 3,
             broadcast_interval_ms: None,
             min_broadcast_bytes: None,
+            site_origin_count: None,
+            forwarding_pause_us: None,
+            read_round_interval_ms: None,
             block_cost_target: 4_000_000,
             snapshot_interval_transactions: 1_000_000,
             snapshot_interval_blocks: 30_000,

@@ -60,7 +60,7 @@ pub fn verify_linked_blocks(
     sets: &SetHistory,
     heights: &Range<u64>,
     blocks: Vec<BatchBlock>,
-    mut result_hash: Hash,
+    result_hash: Hash,
     receipt_check: ReceiptCheck,
 ) -> anyhow::Result<Vec<StoredBlock>> {
     ensure!(
@@ -68,7 +68,33 @@ pub fn verify_linked_blocks(
         "the batch for heights {heights:?} has {} blocks",
         blocks.len()
     );
-    for BlockSummary { result, .. } in blocks.iter().rev().map(|block| &block.summary) {
+    verify_result_chain(blocks.iter().map(|block| &block.summary.result), result_hash)?;
+    let verify_height = |(height, block)| {
+        verify_block(sets, height, block, receipt_check)
+            .with_context(|| format!("the block at height {height} is invalid"))
+    };
+    heights.clone().zip(blocks).map(verify_height).collect()
+}
+
+/// Verifies `blocks` from `first_height` on by the confirmation of the last one, without their receipts. That suffices only
+/// for new blocks of the current validator set.
+pub fn verify_pushed_blocks(
+    sets: &SetHistory,
+    first_height: u64,
+    blocks: &[StoredBlock],
+) -> anyhow::Result<()> {
+    let confirmation = blocks.last().and_then(|last| last.confirmation.as_ref());
+    let result_hash = confirmation.context("the last block has no confirmation")?.vote.result_hash;
+    verify_result_chain(blocks.iter().map(|block| &block.result), result_hash)?;
+    (first_height..).zip(blocks).try_for_each(|(height, block)| verify_position(sets, height, block))
+}
+
+/// Checks that each of `results` is the parent of the next, and that the last has `result_hash`.
+fn verify_result_chain<'a>(
+    results: impl DoubleEndedIterator<Item = &'a BlockResult>,
+    mut result_hash: Hash,
+) -> anyhow::Result<()> {
+    for result in results.rev() {
         let actual = result.compute_hash();
         ensure!(
             actual == result_hash,
@@ -77,11 +103,21 @@ pub fn verify_linked_blocks(
         );
         result_hash = result.parent_result_hash;
     }
-    let verify_height = |(height, block)| {
-        verify_block(sets, height, block, receipt_check)
-            .with_context(|| format!("the block at height {height} is invalid"))
-    };
-    heights.clone().zip(blocks).map(verify_height).collect()
+    Ok(())
+}
+
+/// Checks that the result and the confirmation of `stored` are those of its block, and that this is at `height`.
+fn verify_position(sets: &SetHistory, height: u64, stored: &StoredBlock) -> anyhow::Result<()> {
+    let (StoredBlock { block, result, confirmation, .. }, header) = (stored, stored.block.get_header());
+    ensure!((header.height, block.get_id()) == (height, result.block_id), "its result is of another block");
+    if let Some(confirmation) = confirmation {
+        ensure!(
+            (confirmation.vote.slot, confirmation.vote.result_hash) == (header.slot, result.compute_hash()),
+            "its confirmation names another slot or result"
+        );
+        sets.verify_confirmation(confirmation).context("its confirmation is invalid")?;
+    }
+    Ok(())
 }
 
 /// Checks the parts of `block` against its verified result.
@@ -93,19 +129,13 @@ fn verify_block(
 ) -> anyhow::Result<StoredBlock> {
     let BatchBlock { summary: BlockSummary { header, result }, payload, receipts, confirmation } = block;
     let block = Block::new(&sets.get_latest().get_chain_id(), header, payload.into())?;
-    ensure!((header.height, block.get_id()) == (height, result.block_id), "its result is of another block");
-    if let Some(confirmation) = &confirmation {
-        ensure!(
-            (confirmation.vote.slot, confirmation.vote.result_hash) == (header.slot, result.compute_hash()),
-            "its confirmation names another slot or result"
-        );
-        sets.verify_confirmation(confirmation).context("its confirmation is invalid")?;
-    }
+    let stored = StoredBlock { block, result, receipts: ReceiptList::default(), confirmation };
+    verify_position(sets, height, &stored)?;
     if receipt_check == ReceiptCheck::Omit {
-        return Ok(StoredBlock { block, result, receipts: ReceiptList::default(), confirmation });
+        return Ok(stored);
     }
     let receipts = ReceiptList::decode(receipts)?;
     let (actual, expected) = (mesa_ledger::compute_receipts_hash(&receipts), result.receipts_hash);
     ensure!(actual == expected, "its receipts have hash {actual}, expected {expected}");
-    Ok(StoredBlock { block, result, receipts, confirmation })
+    Ok(StoredBlock { receipts, ..stored })
 }

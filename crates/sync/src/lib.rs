@@ -35,7 +35,7 @@ mod tests;
 mod trust;
 
 pub use backfill::BackfillTarget;
-pub use blocks::{ReceiptCheck, verify_batch, verify_linked_blocks};
+pub use blocks::{ReceiptCheck, verify_batch, verify_linked_blocks, verify_pushed_blocks};
 pub use chain_verifier::{ChainVerifier, MAX_RESULT_COUNT, ResultSource, TrustedResult};
 pub use checkpoints::{CheckpointTarget, MAX_CHECKPOINT_COUNT};
 pub use client::{HostStatus, SyncConfig, SyncHost};

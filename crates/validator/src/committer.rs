@@ -18,7 +18,6 @@ pub(crate) const QUEUE_CAPACITY: usize = 512;
 pub(crate) struct Committer {
     pub store: Arc<ChainStore>,
     pub server: RpcServer,
-    pub feed: Arc<mesa_node::feed::BlockFeed>,
     pub served_check: ServedCheck,
     pub mempool: MempoolHandle,
     pub metrics: Arc<Metrics>,
@@ -30,7 +29,6 @@ impl Committer {
         for commit in commits {
             match commit {
                 Commit::Confirmed(executed, confirmation) => {
-                    self.feed.publish_result(&executed, confirmation.as_deref());
                     self.served_check.confirm_block(&executed);
                     #[cfg(feature = "fault-injection")]
                     let executed = self.served_check.apply_store_fault(executed);

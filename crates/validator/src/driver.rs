@@ -10,6 +10,7 @@ use anyhow::anyhow;
 use crossbeam_channel::Sender;
 use mesa_consensus::{Input, Message, ReadTiming};
 use mesa_guard::GuardEvent;
+use mesa_node::feed::protocol::VotedRoot;
 use mesa_replica::{
     Commit, Effect, Event, Evidence, LatencyCause, LogBatch, LogEntry, Outbound, PublishedChain, Replica,
     Topology, TraceEvent,
@@ -94,6 +95,9 @@ impl Driver {
             if std::mem::replace(&mut quorum_slots, slots) != slots {
                 self.metrics.latency.post_event(TraceEvent::QuorumSlots(slots));
             }
+            // The core changes only with an event, and its votes leave only as effects.
+            let root = self.replica.get_core().get_voted_root();
+            self.feed.set_voted_root(root.map(|(height, set_number)| VotedRoot { height, set_number }));
             while let Some(effect) = self.replica.poll_effect(&PublishedStore(&self.store))? {
                 self.run_effect(effect)?;
             }
@@ -128,6 +132,7 @@ impl Driver {
     fn handle_event(&mut self, event: Event) {
         match &event {
             Event::Guard(GuardEvent::Executed(executed)) => {
+                self.feed.publish_execution(executed);
                 let executed_slot = executed.block.get_header().slot;
                 self.timer.record_stage(executed_slot, Stage::UntilExecuted);
                 self.metrics.latency.post_event(TraceEvent::Executed(executed.block.get_id()));
@@ -267,7 +272,8 @@ impl Driver {
             Effect::DropUndo(block_id) => self.execution.guard.finalize_block(block_id)?,
             Effect::NotifyReceipts(event) => self.receipts.post_event(event),
             Effect::Commit(commit) => {
-                if let Commit::Confirmed(executed, _) = &commit {
+                if let Commit::Confirmed(executed, confirmation) = &commit {
+                    self.feed.publish_result(executed, confirmation.as_deref());
                     self.timer.record_stage(executed.block.get_header().slot, Stage::UntilConfirmed);
                 }
                 self.commits.send(commit).map_err(|_| anyhow!("the chain store is closed"))?;

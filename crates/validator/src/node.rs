@@ -148,7 +148,7 @@ impl Node for ValidatorNode {
     }
 
     fn serve_follower(&self, socket: mesa_rpc::FollowerSocket) -> BoxFuture<'_, ()> {
-        Box::pin(self.feed.serve_follower(socket))
+        Box::pin(self.feed.serve_follower(socket, self))
     }
 
     fn get_status(&self) -> NodeStatus {

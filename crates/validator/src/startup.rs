@@ -297,7 +297,6 @@ impl Startup<'_> {
             metrics: metrics.clone(),
         };
         let committer = Committer {
-            feed: node.feed.clone(),
             store: store.clone(),
             server: server.clone(),
             served_check: node.served_check.clone(),

@@ -1,6 +1,7 @@
 //! Gateway processes in front of real validators. `tests/promises.rs` checks their answers under faults.
 
 mod catch_up;
+mod fast_paths;
 
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -81,6 +81,8 @@ impl Endpoint {
 
 /// The measurements of a list of validators, and the **preferred** ones: the nearest of those that are healthy.
 pub struct Selector {
+    /// The limit on the preferred validators. Those with the lowest indexes are kept, so that clients in one site agree.
+    pub max_preferred_count: usize,
     endpoints: Vec<Endpoint>,
     hedge_delay: Duration,
     median_delay: Duration,
@@ -113,6 +115,7 @@ impl Selector {
     /// Starts with `count` validators that have not replied. See [`DEFAULT_HEDGE_DELAY`].
     pub fn new(count: usize, hedge_delay: Duration) -> Self {
         Self {
+            max_preferred_count: count,
             endpoints: vec![Endpoint::default(); count],
             hedge_delay,
             median_delay: Duration::ZERO,
@@ -284,7 +287,7 @@ impl Selector {
         }
         let round_trip = candidates.iter().map(|(_, endpoint)| endpoint.round_trip).min().unwrap_or_default();
         candidates.retain(|(_, endpoint)| endpoint.round_trip <= round_trip + ROUND_TRIP_TOLERANCE);
-        candidates.into_iter().map(|(index, _)| index).collect()
+        candidates.into_iter().map(|(index, _)| index).take(self.max_preferred_count).collect()
     }
 
     /// Lists the preferred validators as of the last update, in ascending order.

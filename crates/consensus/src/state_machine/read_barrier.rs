@@ -146,15 +146,20 @@ impl Core {
         self.reads.waiting = Some((request, self.reads.waiting.map_or(self.now, |(_, since)| since)));
     }
 
-    /// Returns our reply. It is `None` while our disk may be stale (R2), after it was lost (R3), or if the set of our next
-    /// window is unknown (C3).
-    fn get_voted_root_height(&self) -> Option<u64> {
+    /// Returns at least the height of the root of every vote that we sent, and the set of our next window. It is `None`
+    /// while our disk may be stale (R2), after it was lost (R3), or if that set is unknown (C3).
+    pub fn get_voted_root(&self) -> Option<(u64, u32)> {
         let next_window = self.state.get_window() + 1;
         let height = self
             .voting
             .voted_root_height
             .filter(|_| self.recovery.is_active() && self.is_set_known(next_window))?;
-        Some(height | u64::from(self.protocol.get_set(next_window).number) << SET_NUMBER_SHIFT)
+        Some((height, self.protocol.get_set(next_window).number))
+    }
+
+    /// Returns our reply.
+    fn get_voted_root_height(&self) -> Option<u64> {
+        self.get_voted_root().map(|(height, set_number)| height | u64::from(set_number) << SET_NUMBER_SHIFT)
     }
 
     pub(super) fn serve_root_request(&mut self, from: ValidatorId, nonce: u64) {

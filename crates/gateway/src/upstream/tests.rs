@@ -92,7 +92,7 @@ impl Fixture {
     }
 
     fn list_subscribed(&self) -> Vec<usize> {
-        (0..self.upstream.sources.len()).filter(|index| self.upstream.sources[*index].is_subscribed).collect()
+        self.upstream.list_subscribed()
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! A block is sent when its execution starts, so a gateway has its own result when the confirmation arrives.
 
+mod outcomes;
 pub mod protocol;
 mod session;
 
@@ -14,11 +15,12 @@ use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use mesa_storage::{ChainStore, DataDirectory, ReadLevel};
 use mesa_sync::SyncServer;
 use mesa_sync::protocol::Request;
-use mesa_types::{Block, Confirmation, ExecutedBlock};
+use mesa_types::{Block, ChainId, Confirmation, ExecutedBlock};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, broadcast, oneshot};
 
-use self::protocol::{FeedMessage, SAMPLE_INTERVAL_HEIGHTS, encode_message};
+use self::outcomes::{Execution, OutcomeEvent};
+use self::protocol::{FeedMessage, SAMPLE_INTERVAL_HEIGHTS, VotedRoot, encode_message};
 use crate::threads::Supervisor;
 
 /// Each subscriber receives the whole chain, which is 15 MB/s at 100,000 tx/s.
@@ -31,6 +33,8 @@ const BACKLOG_BYTES_PER_SECOND: usize = 16 << 20;
 const MAX_BACKLOG_LEAD: Duration = Duration::from_secs(4);
 /// What a message counts against that rate besides its payload.
 const MESSAGE_OVERHEAD_BYTES: usize = 4 << 10;
+/// A follower of outcomes that is further behind skips executions and results.
+const MAX_OUTCOME_EVENTS: usize = 64;
 /// Each connection queues one sync request at a time.
 const SYNC_QUEUE_CAPACITY: usize = 256;
 const EVICTION_INTERVAL: Duration = Duration::from_secs(10);
@@ -82,10 +86,14 @@ impl RecentEntries {
 
 /// The publisher's side of the feed. No method waits for a follower.
 pub struct BlockFeed {
+    chain_id: ChainId,
     recent: Mutex<RecentEntries>,
     all_entries: broadcast::Sender<Arc<FeedEntry>>,
     sampled_entries: broadcast::Sender<Arc<FeedEntry>>,
     subscriber_permits: Semaphore,
+    outcome_events: broadcast::Sender<OutcomeEvent>,
+    outcome_permits: Semaphore,
+    voted_root: Mutex<Option<VotedRoot>>,
     sync_jobs: Sender<SyncJob>,
 }
 
@@ -97,7 +105,8 @@ impl BlockFeed {
         supervisor: &Supervisor,
     ) -> std::io::Result<Arc<Self>> {
         let (sync_jobs, queue) = crossbeam_channel::bounded(SYNC_QUEUE_CAPACITY);
-        let feed = Self::new(store.get_position(ReadLevel::Confirmed).height, sync_jobs);
+        let feed =
+            Self::new(directory.get_chain_id(), store.get_position(ReadLevel::Confirmed).height, sync_jobs);
         let (store, directory) = (store.clone(), directory.clone());
         supervisor.spawn_thread("sync-gateways", move || {
             serve_sync_jobs(SyncServer::new(&store, &directory), &queue);
@@ -106,12 +115,17 @@ impl BlockFeed {
         Ok(Arc::new(feed))
     }
 
-    fn new(base_height: u64, sync_jobs: Sender<SyncJob>) -> Self {
+    fn new(chain_id: ChainId, base_height: u64, sync_jobs: Sender<SyncJob>) -> Self {
         Self {
+            chain_id,
             recent: RecentEntries { base_height, ..Default::default() }.into(),
             all_entries: broadcast::Sender::new(MAX_RECENT_MESSAGES),
             sampled_entries: broadcast::Sender::new(1),
             subscriber_permits: Semaphore::new(MAX_SUBSCRIBERS),
+            outcome_events: broadcast::Sender::new(MAX_OUTCOME_EVENTS),
+            // A follower's cursor outlasts its subscription.
+            outcome_permits: Semaphore::new(2 * MAX_SUBSCRIBERS),
+            voted_root: Mutex::default(),
             sync_jobs,
         }
     }
@@ -120,6 +134,16 @@ impl BlockFeed {
     pub fn publish_block(&self, block: &Block) {
         let (header, payload) = (*block.get_header(), block.get_payload().clone());
         self.publish_message(header.height, FeedMessage::Block { header, payload });
+    }
+
+    /// Call it when both executors have agreed on `executed`.
+    pub fn publish_execution(&self, executed: &Arc<ExecutedBlock>) {
+        self.outcome_events.send(OutcomeEvent::Executed(Execution::new(executed.clone()).into())).ok();
+    }
+
+    /// Sets what a validator reports to gateways' finalized reads. Call it before any signed message leaves.
+    pub fn set_voted_root(&self, root: Option<VotedRoot>) {
+        *self.voted_root.lock() = root;
     }
 
     /// Call it for every confirmed block in order.
@@ -137,6 +161,9 @@ impl BlockFeed {
         let entry = Arc::new(FeedEntry { height, message, encoding: OnceLock::new() });
         let mut recent = self.recent.lock();
         // A send fails only without a receiver.
+        if matches!(entry.message, FeedMessage::Confirmed { .. }) {
+            self.outcome_events.send(OutcomeEvent::Confirmed(entry.clone())).ok();
+        }
         self.all_entries.send(entry.clone()).ok();
         if has_confirmation && height >= recent.sampled_height + SAMPLE_INTERVAL_HEIGHTS {
             recent.sampled_height = height;

@@ -7,10 +7,12 @@ use std::time::Instant;
 use anyhow::Context;
 use bytes::Bytes;
 use futures_util::future::OptionFuture;
-use mesa_rpc::FollowerSocket;
+use mesa_rpc::{FollowerSocket, Node};
+use mesa_types::Hash;
 use tokio::sync::{SemaphorePermit, broadcast, oneshot};
 
-use super::protocol::{FeedMessage, FeedRequest, decode_message, encode_message};
+use super::outcomes::OutcomeCursor;
+use super::protocol::{FeedMessage, FeedRequest, RootReport, decode_message, encode_message};
 use super::{BlockFeed, FeedEntry};
 
 /// The messages that a follower is to receive.
@@ -56,43 +58,64 @@ impl<'a> FeedCursor<'a> {
 }
 
 impl BlockFeed {
-    /// Serves `socket` until it fails or sends an invalid request.
-    pub async fn serve_follower(&self, socket: FollowerSocket) {
-        if let Err(error) = self.run_session(socket).await {
+    /// Serves `socket` until it fails or sends an invalid request. `node` signs the root reports.
+    pub async fn serve_follower(&self, socket: FollowerSocket, node: &dyn Node) {
+        if let Err(error) = self.run_session(socket, node).await {
             tracing::debug!("a follower's connection has ended: {error:#}");
         }
     }
 
-    async fn run_session(&self, mut socket: FollowerSocket) -> anyhow::Result<()> {
+    fn sign_root(&self, node: &dyn Node, nonce: Hash) -> Option<Bytes> {
+        let root = (*self.voted_root.lock())?;
+        let signature = node.sign_height(&root.compute_digest(&self.chain_id, nonce))?;
+        Some(encode_message(&FeedMessage::Root(RootReport { nonce, root, signature })))
+    }
+
+    async fn run_session(&self, mut socket: FollowerSocket, node: &dyn Node) -> anyhow::Result<()> {
+        let mut outcomes = None::<OutcomeCursor<'_>>;
         let (mut cursor, mut sync_reply) = (None::<FeedCursor<'_>>, None);
         loop {
             let is_sync_idle = sync_reply.is_none();
             let message = tokio::select! {
-                Some(message) = OptionFuture::from(cursor.as_mut().map(FeedCursor::read_message)) => message,
+                Some(message) = OptionFuture::from(cursor.as_mut().map(FeedCursor::read_message)) => Some(message),
+                Some(message) = OptionFuture::from(outcomes.as_mut().map(OutcomeCursor::read_message)) => {
+                    outcomes.take_if(|_| message.is_none());
+                    message
+                }
                 Some(reply) = OptionFuture::from(sync_reply.as_mut()) => {
                     sync_reply = None;
-                    Result::<Bytes, oneshot::error::RecvError>::context(reply, "the sync thread has stopped")?
+                    Some(Result::<Bytes, oneshot::error::RecvError>::context(reply, "the sync thread has stopped")?)
                 }
                 request = socket.receive_message(), if is_sync_idle => {
                     match decode_message(&request.context("the follower has closed it")?)? {
                         FeedRequest::Subscribe { confirmed_height } => {
                             cursor = Some(FeedCursor::open_sampled(self));
-                            match FeedCursor::open_subscription(self, confirmed_height) {
-                                Some(subscription) => cursor = Some(subscription),
-                                None => socket.send_message(encode_message(&FeedMessage::Unsubscribed)).await?,
-                            }
+                            let subscription = FeedCursor::open_subscription(self, confirmed_height);
+                            let refusal = subscription.is_none().then(|| encode_message(&FeedMessage::Unsubscribed));
+                            cursor = subscription.or(cursor);
+                            refusal
                         }
-                        FeedRequest::Sample => cursor = Some(FeedCursor::open_sampled(self)),
+                        FeedRequest::Sample => {
+                            cursor = Some(FeedCursor::open_sampled(self));
+                            None
+                        }
                         FeedRequest::Sync(request) => {
                             let (sender, receiver) = oneshot::channel();
                             // The follower treats a request that exceeds the queue as lost.
                             sync_reply = self.sync_jobs.try_send((request, sender)).ok().map(|()| receiver);
+                            None
                         }
+                        FeedRequest::Receipts { block_id, subtree_mask } => {
+                            outcomes = outcomes.or_else(|| OutcomeCursor::open(self));
+                            outcomes.as_mut().and_then(|outcomes| outcomes.add_request(block_id, subtree_mask))
+                        }
+                        FeedRequest::Root { nonce } => self.sign_root(node, nonce),
                     }
-                    continue;
                 }
             };
-            socket.send_message(message).await?;
+            if let Some(message) = message {
+                socket.send_message(message).await?;
+            }
         }
     }
 }
@@ -100,6 +123,7 @@ impl BlockFeed {
 #[cfg(test)]
 mod tests {
     use futures_util::FutureExt;
+    use mesa_types::ChainId;
 
     use super::*;
     use crate::feed::{MAX_RECENT_MESSAGES, MAX_SUBSCRIBERS};
@@ -121,7 +145,7 @@ mod tests {
 
     #[test]
     fn a_subscriber_receives_every_later_message_or_is_unsubscribed() {
-        let feed = BlockFeed::new(10, crossbeam_channel::bounded(1).0);
+        let feed = BlockFeed::new(ChainId([0; 32]), 10, crossbeam_channel::bounded(1).0);
         publish_heights(&feed, 11..=13);
         assert!(FeedCursor::open_subscription(&feed, 9).is_none());
         let mut cursor = FeedCursor::open_subscription(&feed, 11).unwrap();
@@ -136,7 +160,8 @@ mod tests {
 
     #[test]
     fn repeated_subscriptions_receive_backlogs_at_a_limited_rate() {
-        let (feed, start_time) = (BlockFeed::new(0, crossbeam_channel::bounded(1).0), Instant::now());
+        let (feed, start_time) =
+            (BlockFeed::new(ChainId([0; 32]), 0, crossbeam_channel::bounded(1).0), Instant::now());
         // This backlog counts as 1 MiB.
         publish_heights(&feed, 1..=256);
         let count_backlogs = |height, seconds| {
