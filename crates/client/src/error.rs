@@ -1,7 +1,11 @@
 //! The error type of every client operation.
 
 use mesa_api::{ErrorCode, RpcError};
-use mesa_types::{ChainId, TransactionId};
+use mesa_types::{ChainId, Code, PaymentId, TransactionId, WalletId};
+
+pub(crate) fn format_code(code: &Code) -> impl std::fmt::Display {
+    std::fmt::from_fn(move |formatter| serde::Serialize::serialize(code, formatter))
+}
 
 /// Why a client operation failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -37,6 +41,24 @@ pub enum ClientError {
     InvalidInput(String),
     #[error("the outcome of transaction {id} is unknown, and it may still apply; last status: {last_status}")]
     OutcomeUnknown { id: TransactionId, last_status: String },
+    #[error(
+        "payment id {id} has no outcome yet, and may still apply; repeat the payment with the same id; last status: {last_status}"
+    )]
+    PaymentUnresolved { id: PaymentId, last_status: String },
+    #[error("payment id {id} is recorded with other terms, so this payment was not made")]
+    PaymentConflict { id: PaymentId },
+    #[error(
+        "payment ids need rules version 7, but the network runs version {rules_version}, so nothing was sent; its \
+         operators upgrade the validators and run `mesa admin approve-rules 7`"
+    )]
+    PaymentIdsUnsupported { rules_version: u8 },
+    #[error(
+        "wallet {wallet} may have paid this id through a queue or a payout of release 0.5.0 or earlier, so nothing was \
+         sent; run `mesa migrate --finish` with its key, and with --queue for each of its queue stores (docs/upgrading-payers.md)"
+    )]
+    MigrationRequired { wallet: WalletId },
+    #[error("the reservation of the wallet's payment log failed with {}", format_code(.0))]
+    ReservationFailed(Code),
     #[error("the new key is not set, but the trade key is or may be revoked: {0}")]
     KeyChangeIncomplete(String),
     #[error("the signer failed: {0}")]
@@ -67,6 +89,11 @@ impl ClientError {
             | Self::AbandonedCursor { .. }
             | Self::InvalidInput(_)
             | Self::OutcomeUnknown { .. }
+            | Self::PaymentUnresolved { .. }
+            | Self::PaymentConflict { .. }
+            | Self::PaymentIdsUnsupported { .. }
+            | Self::MigrationRequired { .. }
+            | Self::ReservationFailed(_)
             | Self::Signer(_)
             | Self::KeyChangeIncomplete(_) => false,
         }

@@ -1,6 +1,7 @@
 //! The Rust client of the JSON-RPC API (`docs/api.md`).
 //!
 //! - [`Wallet`] signs instructions, manages nonces and gives every transaction a final [`Outcome`].
+//! - [`Wallet::submit_payment`] pays an id at most once, from any number of workers.
 //! - [`Client`] calls whichever of several validators answers, checks proofs and opens [`Subscription`]s.
 //! - [`TransactionTracker`] follows signed transactions to a proven end. Both of the above submit through it.
 //! - [`Signer`] lets an HSM or a key service sign.
@@ -82,4 +83,8 @@ pub use subscription::postings::{PostingBatch, PostingFeed};
 pub use tls::{TlsOptions, set_node_tls, set_process_tls};
 pub use tracker::{TransactionState, TransactionTracker};
 pub use validator_change::{build_approval, check_change};
+pub use wallet::payments::{
+    LogStart, PAYMENT_ID_RULES_VERSION, PaymentCosts, PaymentKey, PaymentOptions, PaymentOutcome,
+    hash_payment_id,
+};
 pub use wallet::{Revocation, Wallet, add_salt, generate_salt};

@@ -1,8 +1,8 @@
-//! Proves the chain's rules version, which `getStatus` only reports.
+//! Proves the chain's rules version and its block time, which `getStatus` and `getBlock` only report.
 
 use mesa_api::ReadOptions;
 use mesa_api::methods::GetAccountProof;
-use mesa_types::AccountId;
+use mesa_types::{AccountId, BlockHeader};
 
 use crate::result_proof::verify_result;
 use crate::{Client, ClientError, Connection, ProofRoot};
@@ -15,11 +15,19 @@ impl Client {
         if initial_version >= min_version {
             return Ok(initial_version);
         }
-        let read_version = |connection| Box::pin(self.read_proven_rules_version(connection));
-        self.retry_until_complete(read_version, |version| *version >= min_version).await
+        let read_header = |connection| Box::pin(self.read_proven_header(connection));
+        Ok(self
+            .retry_until_complete(read_header, |header| header.rules_version >= min_version)
+            .await?
+            .rules_version)
     }
 
-    async fn read_proven_rules_version(&self, connection: Connection) -> Result<u8, ClientError> {
+    /// Returns the time in ms that a confirmed block is proven to have reached.
+    pub async fn prove_block_time(&self) -> Result<u64, ClientError> {
+        Ok(self.retry_verified_call(|connection| self.read_proven_header(connection)).await?.timestamp_ms)
+    }
+
+    async fn read_proven_header(&self, connection: Connection) -> Result<BlockHeader, ClientError> {
         // Every chain has an account, and each account proof holds a header.
         let (account, options) = (AccountId(0), ReadOptions::CONFIRMED);
         let header = match connection.read(&GetAccountProof { account }, options).await {
@@ -34,6 +42,6 @@ impl Client {
                 proof.header
             }
         };
-        Ok(header.rules_version)
+        Ok(header)
     }
 }

@@ -163,6 +163,26 @@ impl TransactionTracker<'_> {
         self.run_submission(commitment, true).await
     }
 
+    /// Submits the transactions of one temporary sequence until each is reported, or one is refused. It proves no report.
+    pub(crate) async fn wait_for_reports(&mut self, commitment: Commitment) -> Result<(), ClientError> {
+        let mut submission = Submission::new(self.client, commitment);
+        submission.verifies_statuses = false;
+        while !self.iter_outcomes().any(|outcome| matches!(outcome, Outcome::Refused(_)))
+            && let Some(mut batch) = submission.take_batch(&self.transactions, &mut self.states)?
+        {
+            submission.run_attempt(&mut batch).await;
+            batch.into_iter().for_each(|Entry { index, state, .. }| self.states[index] = state);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn into_reports(self) -> impl Iterator<Item = Option<Outcome>> {
+        self.states.into_iter().map(|state| match state {
+            TransactionState::Reported(outcome) => Some(outcome),
+            _ => None,
+        })
+    }
+
     pub(crate) async fn into_outcomes(mut self, commitment: Commitment) -> Result<Vec<Outcome>, ClientError> {
         self.wait_for_outcomes(commitment).await?;
         let take_outcome = |state| match state {

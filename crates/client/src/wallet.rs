@@ -1,6 +1,7 @@
 //! Signs and submits one wallet's transactions.
 
 mod client_fields;
+pub(crate) mod payments;
 mod reservation;
 mod resolution;
 mod revocation;
@@ -21,6 +22,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 pub use self::client_fields::{add_salt, generate_salt};
+use self::payments::{PaymentOptions, PaymentState};
 use self::reservation::BATCH_LIFETIME;
 pub use self::revocation::Revocation;
 use self::signing::Cosigner;
@@ -57,6 +59,7 @@ pub struct Wallet {
     signing_queue: SigningQueue,
     /// Held while `noop`s are signed for a gap, which every waiting submission reports.
     gap_lock: tokio::sync::Mutex<()>,
+    payments: Box<PaymentState>,
 }
 
 /// The submissions that the tracker counts as in progress. Dropping it ends the rest without an outcome.
@@ -114,6 +117,7 @@ impl Wallet {
             nonces: Arc::new(NonceTracker::new(info.get_nonce(is_trade)).into()),
             signing_queue: SigningQueue::default(),
             gap_lock: ().into(),
+            payments: PaymentState::new(PaymentOptions::default()).into(),
         })
     }
 
@@ -132,6 +136,7 @@ impl Wallet {
             nonces: Arc::new(NonceTracker::new(nonce).into()),
             signing_queue: SigningQueue::default(),
             gap_lock: ().into(),
+            payments: PaymentState::new(PaymentOptions::default()).into(),
             ..*self
         })
     }

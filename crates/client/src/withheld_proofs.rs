@@ -83,8 +83,17 @@ impl Client {
         error.get_code() == Some(ErrorCode::Forbidden) && !self.get_options().requires_proofs
     }
 
-    /// Like [`Self::confirm_by_stake`]. After a contradiction, the caller continues with the answer of the next node.
+    /// Like [`Self::confirm_statement`] for an answer whose proof is withheld.
     pub(crate) async fn confirm_answer<F: Future<Output = Result<bool, ClientError>>>(
+        &self,
+        subject: &str,
+        confirm: impl Fn(Connection) -> F,
+    ) -> Result<(), ClientError> {
+        self.confirm_statement(&format!("{subject} on a private node"), confirm).await
+    }
+
+    /// Like [`Self::confirm_by_stake`]. After a contradiction, the caller continues with the answer of the next node.
+    pub(crate) async fn confirm_statement<F: Future<Output = Result<bool, ClientError>>>(
         &self,
         subject: &str,
         confirm: impl Fn(Connection) -> F,
@@ -101,8 +110,7 @@ impl Client {
                 .await
                 .inspect(|is_confirmed| _ = is_contradicted.fetch_or(!is_confirmed, Ordering::Relaxed))
         };
-        let result =
-            Box::pin(client.collect_verdicts(&format!("{subject} on a private node"), record_verdict)).await;
+        let result = Box::pin(client.collect_verdicts(subject, record_verdict)).await;
         require!(
             result.is_ok() || !is_contradicted.load(Ordering::Relaxed),
             "the listed nodes disagree on {subject}"

@@ -55,6 +55,8 @@ pub(super) struct Submission<'a> {
     immediate_failover_count: usize,
     /// When a transaction last ended, or the validator last changed.
     progress_time: Instant,
+    /// Whether a status that denies a transaction's effect needs a proof. A payment id is safe without one.
+    pub verifies_statuses: bool,
 }
 
 impl<'a> Submission<'a> {
@@ -68,6 +70,7 @@ impl<'a> Submission<'a> {
             immediate_failover_count: MAX_IMMEDIATE_FAILOVER_COUNT
                 .min(client.get_endpoints().get_count() - 1),
             progress_time: Instant::now(),
+            verifies_statuses: true,
         }
     }
 
@@ -268,7 +271,9 @@ impl<'a> Submission<'a> {
             );
             statuses.push((transaction, &result.status));
         }
-        self.client.verify_statuses(&connection, &statuses, response.context).await?;
+        if self.verifies_statuses {
+            self.client.verify_statuses(&connection, &statuses, response.context).await?;
+        }
         Ok((response.context, response.value.into_iter().map(|result| result.status).collect()))
     }
 
