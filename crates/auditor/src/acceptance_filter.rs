@@ -1,20 +1,18 @@
 //! A superset of the wallets that require acceptance. It spares a credit the lookup of its wallet's policy.
 
-use crate::state::State;
+use crate::records::Policy;
 
 /// No wallet is ever removed, so nothing needs to be undone.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct AcceptanceFilter(Vec<u64>);
 
 impl AcceptanceFilter {
-    pub fn from_state(state: &State) -> Self {
+    /// `wallet_policies` has the id and the `policy` of each wallet that has one.
+    pub fn from_policies(wallet_policies: &[(u32, u32)], policies: &[Policy]) -> Self {
         let mut filter = Self::default();
-        if state.policies.iter().any(|policy| policy.requires_acceptance()) {
-            for (id, wallet) in (0..).zip(state.wallets.iter_records()) {
-                let policy = wallet.policy.checked_sub(1).and_then(|index| state.policies.find_record(index));
-                if policy.is_some_and(|policy| policy.requires_acceptance()) {
-                    filter.insert(id);
-                }
+        for &(wallet, number) in wallet_policies {
+            if policies.get(number as usize - 1).is_some_and(Policy::requires_acceptance) {
+                filter.insert(wallet);
             }
         }
         filter

@@ -13,12 +13,13 @@ use crate::commitment::Commitment;
 use crate::completion::{AppliedBlock, PendingBlock};
 use crate::fault::Fault;
 use crate::genesis::GenesisValidators;
+use crate::groups::{self, GroupMismatch, GroupSource, OwnSource};
 use crate::invariants::{History, Summaries, Violation};
 use crate::receipts::Receipts;
 use crate::records::Global;
 use crate::segments::{StateUpdate, SubtreeRoots};
 use crate::signatures::Verifier;
-use crate::snapshot::{self, PreloadedTables, SnapshotError};
+use crate::snapshot::{self, HashedTables, LoadedState, PreloadedTables, SnapshotError};
 use crate::state::{Settings, State, StateChanges, TableChanges};
 
 use crate::{Hash, hash_parts, programs};
@@ -116,7 +117,7 @@ impl BlockResult {
     }
 }
 
-/// Why a block has no result. The auditor's state is unchanged.
+/// Why a block has no result. The auditor's state is unchanged, except after a `GroupMismatch`.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the specification or the error message describes each member")]
 pub enum ExecuteError {
@@ -128,6 +129,9 @@ pub enum ExecuteError {
     MissingGenesis,
     #[error(transparent)]
     Violation(Violation),
+    /// The auditor is unusable: it refuses every later block with the same error.
+    #[error(transparent)]
+    GroupMismatch(#[from] GroupMismatch),
 }
 
 /// The id is not that of the last finalized block or of a block executed after it.
@@ -137,11 +141,12 @@ pub struct UnknownBlock(pub Hash);
 
 struct Undo {
     parent: Head,
+    height: u64,
     /// Set before the block completes.
     changes: Arc<OnceLock<StateChanges>>,
 }
 
-/// A copy of the ledger that executes blocks serially.
+/// Executes blocks serially.
 pub struct Auditor {
     head_id: Hash,
     /// Set when the last block completes.
@@ -152,25 +157,40 @@ pub struct Auditor {
     history: Arc<Mutex<History>>,
     /// One entry per block that is not finalized, oldest first.
     undo_log: VecDeque<Undo>,
+    /// The source, unless the caller has supplied one.
+    own_source: Option<Arc<OwnSource>>,
     fault: Option<Fault>,
 }
 
 impl Auditor {
-    /// Loads a snapshot with the checks of [`verify_snapshot`](crate::verify_snapshot). Its block counts as finalized.
+    /// Loads a snapshot with the checks of [`verify_snapshot`](crate::verify_snapshot), and stores all of its records. Its
+    /// block counts as finalized.
     pub fn load_snapshot(reader: impl Read) -> Result<Self, SnapshotError> {
-        Self::load_state(reader, None)
+        let (loaded, source) = snapshot::load_whole_state(reader)?;
+        Ok(Self::from_state(loaded, Some(source)))
     }
 
-    /// Loads a snapshot whose wallets and accounts are `tables`, and which `reader` has without those and their lengths. It
-    /// checks the state hash, but the invariants only for a genesis: the caller must know that the state is confirmed.
+    /// Loads a snapshot whose wallets and accounts are in `source` and were hashed into `tables`. `reader` has it without
+    /// those and their lengths. It checks the state hash, but the invariants only for a genesis: the caller must know that
+    /// the state is confirmed.
+    pub fn load_with_source(
+        reader: impl Read,
+        tables: HashedTables,
+        source: Arc<dyn GroupSource>,
+    ) -> Result<Self, SnapshotError> {
+        Ok(Self::from_state(snapshot::load_confirmed_state(reader, tables, source)?, None))
+    }
+
+    /// Like [`Self::load_with_source`], with the auditor's own copy of the records.
     pub fn load_confirmed_state(reader: impl Read, tables: PreloadedTables) -> Result<Self, SnapshotError> {
-        Self::load_state(reader, Some(tables))
+        let source = Arc::new(tables.source);
+        let loaded = snapshot::load_confirmed_state(reader, tables.tables, source.clone())?;
+        Ok(Self::from_state(loaded, Some(source)))
     }
 
-    fn load_state(reader: impl Read, tables: Option<PreloadedTables>) -> Result<Self, SnapshotError> {
-        let (head, state, commitment) = snapshot::load_state(reader, tables)?;
+    fn from_state((head, state, commitment): LoadedState, own_source: Option<Arc<OwnSource>>) -> Self {
         let (summaries, history) = (Summaries::from_state(&state), History::from_state(&state));
-        Ok(Self {
+        Self {
             head_id: head.block_id,
             head: Arc::new(head.into()),
             state,
@@ -178,8 +198,9 @@ impl Auditor {
             summaries,
             history: Arc::new(history.into()),
             undo_log: VecDeque::new(),
+            own_source,
             fault: None,
-        })
+        }
     }
 
     /// Loads the snapshot in the file at `path`.
@@ -194,6 +215,7 @@ impl Auditor {
 
     /// Writes the current state as a snapshot.
     pub fn write_snapshot(&self, writer: impl Write) -> io::Result<()> {
+        self.check_state().map_err(io::Error::other)?;
         snapshot::write_state(writer, &self.get_head(), &self.state)
     }
 
@@ -225,6 +247,7 @@ impl Auditor {
     /// block can start. A block that violates an invariant stays applied: the caller must discard the results of its
     /// descendants, and roll it back.
     pub fn start_block(&mut self, block: &CheckedBlock) -> Result<PendingBlock, ExecuteError> {
+        self.check_state()?;
         if block.header.parent_id != self.head_id {
             return Err(ExecuteError::WrongParent { expected: self.head_id, actual: block.header.parent_id });
         }
@@ -234,11 +257,13 @@ impl Auditor {
         {
             return Err(ExecuteError::MissingGenesis);
         }
+        let State { wallets, accounts, .. } = &mut self.state;
+        groups::start_block(wallets.get_storage_mut(), accounts.get_storage_mut(), &block.operands);
         let receipts = programs::run_block(&mut self.state, block, self.fault);
+        self.check_state()?;
         let parent = self.get_head();
         self.history.lock().start_block(self.undo_log.len());
-        (self.head_id, self.head) = (block.block_id, Arc::default());
-        let changes = Arc::new(OnceLock::new());
+        let (head, changes) = (Arc::new(OnceLock::new()), Arc::new(OnceLock::new()));
         let applied = AppliedBlock {
             changes: changes.clone(),
             block: block.clone(),
@@ -247,19 +272,23 @@ impl Auditor {
             parent,
             commitment: self.commitment.clone(),
             history: self.history.clone(),
-            head: self.head.clone(),
+            head: head.clone(),
+            unfinalized_count: self.undo_log.len(),
             fault: self.fault,
         };
         let journal = self.state.book_journal.take_writes();
         let pending = PendingBlock::start_tasks(applied, &self.state, journal, &mut self.summaries);
+        // The invariants may have read a group that no program read.
+        self.check_state()?;
         self.state.clear_logs();
-        self.undo_log.push_back(Undo { parent, changes });
+        (self.head_id, self.head) = (block.block_id, head);
+        self.undo_log.push_back(Undo { parent, height: block.header.height, changes });
         Ok(pending)
     }
 
     fn revert_changes(&mut self, changes: &StateChanges) {
-        self.state.revert_changes(changes);
-        self.commitment.revert_changes(&self.state, changes);
+        let groups = self.state.revert_changes(changes);
+        self.commitment.revert_changes(&self.state, changes, groups);
         self.summaries.update_tables(&self.state, &changes.minor);
         self.history.lock().revert_block();
     }
@@ -270,9 +299,12 @@ impl Auditor {
         ancestors.chain([self.head_id]).position(|id| id == *block_id).ok_or(UnknownBlock(*block_id))
     }
 
-    /// Undoes every block after `block_id`.
+    /// Undoes every block after `block_id`. It does nothing after a [`GroupMismatch`].
     pub fn rollback_to(&mut self, block_id: &Hash) -> Result<(), UnknownBlock> {
         let position = self.find_undo_position(block_id)?;
+        if self.check_state().is_err() {
+            return Ok(());
+        }
         self.head.wait();
         for undo in self.undo_log.split_off(position).into_iter().rev() {
             self.revert_changes(undo.changes.wait());
@@ -281,10 +313,14 @@ impl Auditor {
         Ok(())
     }
 
-    /// Drops the undo data of `block_id` and its ancestors.
+    /// Drops the undo data of `block_id` and its ancestors. Their records leave the overlay once the source has them too.
     pub fn finalize_block(&mut self, block_id: &Hash) -> Result<(), UnknownBlock> {
         let position = self.find_undo_position(block_id)?;
-        self.undo_log.drain(..position);
+        for undo in self.undo_log.drain(..position) {
+            if let Some(source) = &self.own_source {
+                source.apply_block(undo.height, undo.changes.wait());
+            }
+        }
         Ok(())
     }
 

@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use crate::assignment::SignatureAssignment;
 use crate::cursor::Cursor;
+use crate::groups::Operands;
 use crate::message_hash::hash_messages;
 use crate::prefetch::prefetch_item;
+use crate::records::NONE;
 use crate::rules::{LATEST_RULES_VERSION, Rules, get_rules};
 use crate::signatures::{BlockSignature, Verifier, select_valid_signatures};
 use crate::transaction::{Instruction, SIGNER_BYTES, Transaction, TransactionView};
@@ -160,14 +162,14 @@ impl Entry {
         }
     }
 
-    /// Returns the sender's wallet, the fee account and the accounts of a transfer, for prefetching. Others are 0.
+    /// Returns the sender's wallet, the fee account and the accounts of a transfer, for prefetching. Others are `NONE`.
     #[inline]
     fn list_likely_records(&self) -> [u32; 4] {
-        self.transaction.as_ref().map_or([0; 4], |transaction| {
+        self.transaction.as_ref().map_or([NONE; 4], |transaction| {
             let (from, to) = match transaction.instruction {
                 Instruction::Transfer(leg) => (leg.from, leg.to),
-                Instruction::TransferBatch { from, .. } => (from, 0),
-                _ => (0, 0),
+                Instruction::TransferBatch { from, .. } => (from, NONE),
+                _ => (NONE, NONE),
             };
             [transaction.sender.wallet, transaction.fee_account, from, to]
         })
@@ -236,6 +238,7 @@ pub struct CheckedBlock {
     pub(crate) payment_log_indexes: Arc<[usize]>,
     /// For prefetching. There is at most one per entry.
     pub(crate) market_uses: Arc<[MarketUse]>,
+    pub(crate) operands: Arc<Operands>,
     has_only_valid_signatures: bool,
 }
 
@@ -266,6 +269,7 @@ impl CheckedBlock {
             }
             entry.list_likely_records()
         }));
+        let operands = Operands::from_entries(&entries).into();
         let (entries, non_transfer_indexes) = (entries.into(), non_transfer_indexes.into());
         let (payment_log_indexes, market_uses) = (payment_log_indexes.into(), market_uses.into());
         Self {
@@ -274,6 +278,7 @@ impl CheckedBlock {
             non_transfer_indexes,
             payment_log_indexes,
             market_uses,
+            operands,
             has_only_valid_signatures,
             ..self
         }
@@ -423,6 +428,7 @@ impl BlockChecker {
                 non_transfer_indexes: Arc::default(),
                 payment_log_indexes: Arc::default(),
                 market_uses: Arc::default(),
+                operands: Arc::default(),
                 has_only_valid_signatures: true,
             },
             entry_bytes,

@@ -5,16 +5,12 @@ use parking_lot::Mutex;
 
 use crate::book_copies::BookCopies;
 use crate::column::Column;
-use crate::compact::{CompactColumn, Compactable};
 use crate::extensions::{EXTENSION_TABLES, ExtensionTrees};
-use crate::merkle::{
-    DEPTH, Tree, build_column, compute_parents, get_group_length, hash_groups, hash_records,
-    replace_with_parents,
-};
+use crate::groups::GroupTree;
+use crate::merkle::{DEPTH, Tree, build_column, compute_parents, hash_records, replace_with_parents};
 use crate::records::{Global, Market, Record};
 use crate::segments::SUBTREE_LEVEL_COUNT;
 use crate::state::{MinorChanges, State, StateChanges, Table};
-use crate::table::Storage;
 use crate::validators::Governance;
 use crate::{Hash, ZERO, hash_parts};
 
@@ -82,13 +78,8 @@ fn hash_record_groups<T: Pod>(records: &[T], groups: impl Iterator<Item = usize>
     compute_parents(&leaves)
 }
 
-/// The indexes of the groups of records whose ancestors are yet to be rehashed.
-#[must_use]
-pub struct StaleGroups(Vec<u32>);
-
 pub struct TableTree {
-    /// Empty if the records are their own leaves. For a compact table, the node above each group of records, and for
-    /// records of 64 bytes the node above each four.
+    /// Empty if the records are their own leaves. For records of 64 bytes, the node above each four.
     leaves: Column<Hash>,
     tree: Tree,
     length: usize,
@@ -118,50 +109,6 @@ impl TableTree {
             hash_records(leaves, &records[start..], leaves.len(), |index| index)
         });
         Self { tree: Tree::from_leaves(&leaves, max_count, DEPTH), leaves, length }
-    }
-
-    pub fn from_compact_table<T: Compactable>(records: &CompactColumn<T>) -> Self {
-        let (length, group_length) = (records.get_length(), get_group_length::<T>());
-        let nodes =
-            build_column(length.div_ceil(group_length), T::MAX_COUNT / group_length, |start, nodes| {
-                hash_groups(nodes, records, start, nodes.len(), |index| index)
-            });
-        Self::from_group_nodes::<T>(nodes, length)
-    }
-
-    /// `leaves` has the node above each group of a compact table of `length` records.
-    pub fn from_group_nodes<T: Compactable>(leaves: Column<Hash>, length: usize) -> Self {
-        let group_length = get_group_length::<T>();
-        let (max_count, level_count) = (T::MAX_COUNT / group_length, DEPTH - group_length.ilog(4) as usize);
-        Self { tree: Tree::from_leaves(&leaves, max_count, level_count), leaves, length }
-    }
-
-    pub fn update_compact_records<T: Compactable>(
-        &mut self,
-        records: &CompactColumn<T>,
-        changed_indexes: &[u32],
-    ) {
-        let groups = self.start_compact_update(records, changed_indexes);
-        self.finish_update(groups);
-    }
-
-    /// Runs the part of an update that reads `records`. The tree is consistent again after `finish_update`.
-    pub fn start_compact_update<T: Compactable>(
-        &mut self,
-        records: &CompactColumn<T>,
-        changed_indexes: &[u32],
-    ) -> StaleGroups {
-        let (mut groups, group_length) = (changed_indexes.to_vec(), get_group_length::<T>());
-        replace_with_parents(&mut groups, group_length as u32);
-        self.length = records.get_length();
-        self.leaves.resize(self.length.div_ceil(group_length));
-        let stored_count = groups.partition_point(|group| (*group as usize) < self.leaves.len());
-        hash_groups(&mut self.leaves, records, 0, stored_count, |position| groups[position] as usize);
-        StaleGroups(groups)
-    }
-
-    pub fn finish_update(&mut self, StaleGroups(groups): StaleGroups) {
-        self.tree.update_leaves(&self.leaves, &groups);
     }
 
     pub fn update_records<T: Pod>(&mut self, records: &[T], changed_indexes: &[u32]) {
@@ -216,15 +163,15 @@ impl MinorTrees {
 
 /// The fields can be updated concurrently.
 pub struct Commitment {
-    pub wallets: Mutex<TableTree>,
-    pub accounts: Mutex<TableTree>,
+    pub wallets: Mutex<GroupTree>,
+    pub accounts: Mutex<GroupTree>,
     pub minor: Mutex<MinorTrees>,
     pub books: Mutex<BookCopies>,
 }
 
 impl Commitment {
     /// `wallets` and `accounts` are the trees of those tables of `state`.
-    pub fn from_state(state: &State, wallets: TableTree, accounts: TableTree) -> Self {
+    pub fn from_state(state: &State, wallets: GroupTree, accounts: GroupTree) -> Self {
         let minor = MinorTrees {
             governance_hashes: state.governance.as_deref().map(Governance::compute_hashes),
             policies: TableTree::from_table(&state.policies),
@@ -241,10 +188,10 @@ impl Commitment {
         }
     }
 
-    /// Follows `state` after `changes` were reverted.
-    pub fn revert_changes(&self, state: &State, changes: &StateChanges) {
-        self.wallets.lock().update_compact_records(state.wallets.get_storage(), &changes.wallets.indexes);
-        self.accounts.lock().update_compact_records(state.accounts.get_storage(), &changes.accounts.indexes);
+    /// Follows `state` after `changes` were reverted, and with them the nodes of those groups of wallets and of accounts.
+    pub fn revert_changes(&self, state: &State, changes: &StateChanges, [wallets, accounts]: [Vec<u32>; 2]) {
+        self.wallets.lock().update_groups(&wallets);
+        self.accounts.lock().update_groups(&accounts);
         self.minor.lock().update_tables(state, &changes.minor);
         self.books.lock().revert_changes(&changes.minor.markets, &changes.books);
     }
@@ -256,11 +203,13 @@ impl Commitment {
         markets: impl Iterator<Item = u32>,
         mut visit_roots: impl FnMut(Table, usize, &[Hash]),
     ) {
+        for (table, tree) in [(Table::Wallets, &self.wallets), (Table::Accounts, &self.accounts)] {
+            let tree = tree.lock();
+            visit_roots(table, tree.length, tree.tree.get_nodes(DEPTH - SUBTREE_LEVEL_COUNT));
+        }
         let mut visit = |table, tree: &TableTree| {
             visit_roots(table, tree.length, tree.tree.get_nodes(DEPTH - SUBTREE_LEVEL_COUNT))
         };
-        visit(Table::Wallets, &self.wallets.lock());
-        visit(Table::Accounts, &self.accounts.lock());
         let minor = self.minor.lock();
         visit(Table::Assets, &minor.assets);
         visit(Table::Holds, &minor.holds);
@@ -284,20 +233,15 @@ impl Commitment {
     pub fn compute_state_hash(&self, global: &Global) -> Hash {
         let (wallets, accounts, minor) = (self.wallets.lock(), self.accounts.lock(), self.minor.lock());
         let books = self.books.lock();
-        let tables = [
-            &*wallets,
-            &accounts,
-            &minor.assets,
-            &minor.holds,
-            &books.tree,
-            &minor.policies,
-            &minor.trade_sequences,
+        let commits = [
+            wallets.get_commit(),
+            accounts.get_commit(),
+            minor.assets.get_commit(),
+            minor.holds.get_commit(),
+            books.tree.get_commit(),
+            minor.policies.get_commit(),
+            minor.trade_sequences.get_commit(),
         ];
-        hash_state(
-            global,
-            tables.map(TableTree::get_commit),
-            minor.extensions.list_commits(),
-            minor.governance_hashes,
-        )
+        hash_state(global, commits, minor.extensions.list_commits(), minor.governance_hashes)
     }
 }

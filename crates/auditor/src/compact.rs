@@ -1,4 +1,4 @@
-//! Wallets and accounts in memory: 40 and 18 bytes each, without the fields that are usually zero. A record that
+//! Wallets and accounts in the auditor's own source: 40 and 18 bytes each, without the fields that are usually zero. A record that
 //! needs one of those is stored whole in an overflow table, and its compact form holds the index.
 
 use std::io;
@@ -11,7 +11,6 @@ use crate::ZERO;
 use crate::column::{Column, HUGE_PAGE_BYTES};
 use crate::prefetch::prefetch_value;
 use crate::records::{Account, Record, Wallet};
-use crate::table::Storage;
 use crate::vacancy_set::VacancySet;
 
 /// A record with a compact form. The zeroed form is that of the zeroed record.
@@ -121,17 +120,21 @@ impl<T: Compactable> CompactColumn<T> {
         }
     }
 
-    /// Appends `count` zeroed records, and returns their compact forms. None may get an overflow index.
-    pub fn append_items(&mut self, count: usize) -> io::Result<&mut [T::Compact]> {
-        let start = self.items.len();
-        self.items.try_resize(start + count)?;
-        Ok(&mut self.items[start..])
+    pub fn get_length(&self) -> usize {
+        self.items.len()
+    }
+
+    /// Appends zeroed records, unless there are `length` already.
+    pub fn extend_to(&mut self, length: usize) {
+        self.items.resize(length.max(self.items.len()));
     }
 
     /// Appends `count` zeroed records. It takes their page faults on the rayon pool, because those cost more than a copy.
     pub fn append_prefaulted(&mut self, count: usize) -> io::Result<()> {
+        let start = self.items.len();
+        self.items.try_resize(start + count)?;
         let pages =
-            bytemuck::cast_slice_mut::<_, u8>(self.append_items(count)?).par_chunks_mut(HUGE_PAGE_BYTES);
+            bytemuck::cast_slice_mut::<_, u8>(&mut self.items[start..]).par_chunks_mut(HUGE_PAGE_BYTES);
         pages.for_each(|page| page.iter_mut().step_by(4096).for_each(|byte| *byte = 0));
         Ok(())
     }
@@ -142,11 +145,6 @@ impl<T: Compactable> CompactColumn<T> {
             None => T::expand_record(item),
             Some(index) => self.overflow_records[index as usize],
         }
-    }
-
-    #[inline]
-    pub fn iter_records(&self) -> impl ExactSizeIterator<Item = T> {
-        self.items.iter().map(|item| self.expand_item(item))
     }
 
     /// Returns the items of `range` that exist.
@@ -195,40 +193,6 @@ impl<T: Compactable> CompactColumn<T> {
     }
 }
 
-impl<T: Compactable> Storage<T> for CompactColumn<T> {
-    #[inline]
-    fn get_length(&self) -> usize {
-        self.items.len()
-    }
-
-    fn set_length(&mut self, length: usize) {
-        let removed_items = self.items.get(length..).unwrap_or_default();
-        removed_items.iter().filter_map(T::find_overflow_index).for_each(|index| self.vacant.insert(index));
-        self.items.resize(length);
-    }
-
-    #[inline(always)]
-    fn get_record(&self, index: usize) -> T {
-        self.expand_item(&self.items[index])
-    }
-
-    #[inline(always)]
-    fn update_record<R>(&mut self, index: usize, change: impl FnOnce(&mut T) -> R) -> R {
-        let mut record = self.get_record(index);
-        let output = change(&mut record);
-        self.set_record(index, &record);
-        output
-    }
-
-    #[inline]
-    fn prefetch_record(&self, index: usize) {
-        if let Some([first, .., last]) = self.items.get(index).map(bytemuck::bytes_of) {
-            prefetch_value(first);
-            prefetch_value(last);
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::fmt::Debug;
@@ -237,7 +201,8 @@ mod tests {
     use rand::{RngExt, SeedableRng};
 
     use super::*;
-    use crate::commitment::TableTree;
+    use crate::groups::{GroupedRecord, hash_groups};
+    use crate::merkle::{DEPTH, compute_root};
     use crate::snapshot::compute_commit;
 
     const MAX_LENGTH: usize = 300;
@@ -248,26 +213,25 @@ mod tests {
         if rng.random_bool(0.7) { 0 } else { value }
     }
 
-    fn compare_with_vector<T: Compactable + Debug + PartialEq>(draw_record: impl Fn(&mut StdRng) -> T) {
+    fn compare_with_vector<T: Compactable + GroupedRecord + Debug + PartialEq>(
+        draw_record: impl Fn(&mut StdRng) -> T,
+    ) {
         let (mut column, mut expected) = (CompactColumn::<T>::create_empty(), Vec::new());
-        let (mut tree, rng) = (TableTree::from_compact_table(&column), &mut StdRng::seed_from_u64(1));
-        for _ in 0..500 {
-            let (old_length, length) = (expected.len(), rng.random_range(0..=MAX_LENGTH));
-            column.set_length(length);
+        let rng = &mut StdRng::seed_from_u64(1);
+        for length in 0..=MAX_LENGTH {
+            column.extend_to(length);
             expected.resize(length, T::zeroed());
-            let indexes = 0..old_length.max(length) as u32;
-            let changed = Vec::from_iter(
-                indexes.filter(|index| *index as usize >= old_length.min(length) || rng.random_bool(0.05)),
-            );
-            for index in changed.iter().map(|index| *index as usize).filter(|index| *index < length) {
-                let record = draw_record(rng);
-                let old_record = column.update_record(index, |stored| std::mem::replace(stored, record));
-                assert_eq!(old_record, std::mem::replace(&mut expected[index], record));
+            for (index, record) in expected.iter_mut().enumerate() {
+                if rng.random_bool(0.05) {
+                    *record = draw_record(rng);
+                    column.set_record(index, record);
+                }
             }
-            assert_eq!(Vec::from_iter(column.iter_records()), expected);
-            tree.update_compact_records(&column, &changed);
-            assert_eq!(tree.get_commit(), compute_commit(&expected));
-            assert_eq!(TableTree::from_compact_table(&column).get_commit(), tree.get_commit());
+            assert_eq!(Vec::from_iter(column.iter_range(0..MAX_LENGTH)), expected);
+            let mut nodes = vec![ZERO; length.div_ceil(T::GROUP_LENGTH)];
+            hash_groups::<T>(bytemuck::cast_slice(&expected), &mut nodes);
+            let root = compute_root(&nodes, DEPTH - T::GROUP_LENGTH.ilog(4) as usize);
+            assert_eq!(root, compute_commit(&expected)[4..]);
         }
         assert!((1..=MAX_LENGTH).contains(&column.overflow_records.len()), "overflow indexes are not reused");
     }

@@ -23,8 +23,8 @@ use crate::state::{State, StateChanges};
 /// about as long as its share of the work.
 const MIN_PARALLEL_RECEIPT_BYTES: usize = 48 << 10;
 
-/// Hashes and checks the blocks. On the global pool these tasks would wait behind signature batches.
-static HASH_POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
+/// Verifies the groups of the blocks, and hashes and checks them. On the global pool these tasks would wait behind signature batches.
+pub(crate) static HASH_POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
     let builder =
         ThreadPoolBuilder::new().num_threads(3).thread_name(|index| format!("auditor-hash-{index}"));
     builder.build().expect("cannot start the auditor's hashing threads")
@@ -55,6 +55,8 @@ pub(crate) struct AppliedBlock {
     pub head: Arc<OnceLock<Head>>,
     /// Set before `head`.
     pub changes: Arc<OnceLock<StateChanges>>,
+    /// The number of the block's ancestors that can be undone.
+    pub unfinalized_count: usize,
     pub fault: Option<Fault>,
 }
 
@@ -76,8 +78,15 @@ impl PendingBlock {
         summaries: &mut Summaries,
     ) -> Self {
         let completion = Arc::new(Completion { applied, outputs: Mutex::default() });
-        let AppliedBlock { ref block, ref receipts, ref commitment, ref history, fault, .. } =
-            completion.applied;
+        let AppliedBlock {
+            ref block,
+            ref receipts,
+            ref commitment,
+            ref history,
+            unfinalized_count,
+            fault,
+            ..
+        } = completion.applied;
         // The first task that needs one of these computes it.
         let account_writes = LazyLock::new(|| state.accounts.list_writes());
         let accounts = LazyLock::new(|| Arc::new(state.accounts.collect_changes(&account_writes)));
@@ -85,11 +94,10 @@ impl PendingBlock {
         let minor = LazyLock::new(|| Arc::new(state.list_minor_changes()));
         HASH_POOL.in_place_scope(|scope| {
             completion.start_task(scope, || {
-                let groups = commitment
-                    .accounts
-                    .lock()
-                    .start_compact_update(state.accounts.get_storage(), &account_writes.indexes);
-                |completion| completion.applied.commitment.accounts.lock().finish_update(groups)
+                let storage = state.accounts.get_storage();
+                let groups =
+                    storage.store_groups(&account_writes.indexes, block.header.height, unfinalized_count);
+                move |completion| completion.applied.commitment.accounts.lock().update_groups(&groups)
             });
             completion.start_task(scope, || {
                 let filter = &mut history.lock().acceptance_filter;
@@ -106,13 +114,10 @@ impl PendingBlock {
                 }
             });
             completion.start_task(scope, || {
-                let groups = commitment
-                    .wallets
-                    .lock()
-                    .start_compact_update(state.wallets.get_storage(), &wallets.indexes);
-
-                |completion| {
-                    completion.applied.commitment.wallets.lock().finish_update(groups);
+                let storage = state.wallets.get_storage();
+                let groups = storage.store_groups(&wallets.indexes, block.header.height, unfinalized_count);
+                move |completion| {
+                    completion.applied.commitment.wallets.lock().update_groups(&groups);
                     let hash = completion.applied.receipts.compute_hash();
                     completion.outputs.lock().receipts_hash = Some(hash);
                 }

@@ -12,11 +12,10 @@ use crate::order_heap::OrderHeap;
 use crate::prefetch::prefetch_value;
 use crate::probe_table::{ProbeTable, TableEntry};
 use crate::records::{
-    Account, BUY, Hold, HoldTerms, Order, PaymentLog, PaymentPage, Seat, TemporarySequence, TradeSequence,
-    is_vacant,
+    BUY, Hold, HoldTerms, Order, PaymentLog, PaymentPage, Seat, TemporarySequence, TradeSequence, is_vacant,
 };
 use crate::seat_orders::SeatOrders;
-use crate::table::{CompactTable, Index};
+use crate::table::Index;
 use crate::vacancy_set::VacancySet;
 
 /// A count for each id. Only those above zero are stored.
@@ -32,6 +31,10 @@ impl Counts {
         *self.0.entry(id).or_default() += 1;
     }
 
+    fn change_count(&mut self, id: u32, is_increment: bool) {
+        if is_increment { self.increment_count(id) } else { self.decrement_count(id) }
+    }
+
     pub fn decrement_count(&mut self, id: u32) {
         match self.0.get_mut(&id) {
             Some(count) if *count > 1 => *count -= 1,
@@ -40,10 +43,27 @@ impl Counts {
     }
 }
 
-/// Yields the owner of the `from` account of each live hold.
-pub fn iter_payer_wallets(holds: &[Hold], accounts: &CompactTable<Account>) -> impl Iterator<Item = u32> {
-    let live_holds = holds.iter().filter(|hold| !is_vacant(*hold));
-    live_holds.filter_map(|hold| Some(accounts.copy_record(hold.get_from())?.wallet))
+/// The number of live holds on all accounts of each wallet. A hold does not name the wallet, so `HoldIndex` cannot keep it.
+#[derive(Default)]
+pub struct WalletHoldCounts {
+    pub counts: Counts,
+    /// Since the start of the block, each wallet whose count changed, and whether it rose.
+    pub log: Vec<(u32, bool)>,
+}
+
+impl WalletHoldCounts {
+    pub fn change_count(&mut self, wallet: u32, is_increment: bool) {
+        self.counts.change_count(wallet, is_increment);
+        self.log.push((wallet, is_increment));
+    }
+
+    /// Undoes the latest block that has not been undone, whose log was `changes`.
+    pub fn revert_changes(&mut self, changes: &[(u32, bool)]) {
+        changes
+            .iter()
+            .rev()
+            .for_each(|&(wallet, is_increment)| self.counts.change_count(wallet, !is_increment));
+    }
 }
 
 #[derive(Default)]

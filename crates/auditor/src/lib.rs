@@ -8,6 +8,8 @@
 //! the global rayon pool. [`Auditor::execute_block`] applies the transactions one at a time, checks the ledger's
 //! invariants and computes the `result_hash`.
 //!
+//! Of wallets and accounts it stores only hashes, against which it verifies the records of a [`GroupSource`].
+//!
 //! [`verify_snapshot`] scans a whole state, and [`Genesis`] verifies `genesis.json` and confirmations.
 #![forbid(unsafe_code)]
 
@@ -31,6 +33,7 @@ mod events;
 mod extensions;
 mod fault;
 mod genesis;
+mod groups;
 mod indexes;
 mod invariants;
 mod merkle;
@@ -71,6 +74,7 @@ pub use events::{Event, Events, OrderEvent, Posting, Receipt};
 #[cfg(feature = "fault-injection")]
 pub use fault::Fault;
 pub use genesis::{ConfirmationError, Genesis, GenesisError, GenesisValidators, Vote};
+pub use groups::{GroupMismatch, GroupSource, GroupedTable};
 pub use invariants::Violation;
 pub use mesa_auditor_ed25519::prefault_key_cache;
 pub use receipts::{
@@ -81,7 +85,9 @@ pub use signatures::{
     SignedDigest, get_backend_name, get_false_batch_failure_count, verify_signatures,
     verify_signatures_with_library,
 };
-pub use snapshot::{InvariantScan, PreloadedTables, RecordSink, SnapshotError, verify_snapshot};
+pub use snapshot::{
+    HashedTables, InvariantScan, PreloadedTables, RecordSink, SnapshotError, verify_snapshot,
+};
 pub use state::{RecordChange, Settings, Table, TableChanges};
 pub use validators::{
     Approval, BlsIdentity, CapacityApproval, CapacityChange, ChangeApproval, Governance, Member,

@@ -7,7 +7,6 @@ use bytemuck::Pod;
 use rayon::prelude::*;
 
 use crate::column::Column;
-use crate::compact::{CompactColumn, Compactable};
 use crate::cpu::KERNELS;
 use crate::message_hash::{BLAKE3_IV, CHUNK_END_AND_ROOT, CHUNK_START};
 use crate::prefetch::{PREFETCH_LENGTH, prefetch_item};
@@ -17,8 +16,6 @@ use crate::{Hash, ZERO};
 pub const DEPTH: usize = 16;
 /// Inputs per call of `hash_many`: a multiple of every SIMD width.
 pub const BATCH_LENGTH: usize = 16;
-/// The padded records of a group.
-const GROUP_BYTES: usize = 512;
 /// Nodes per task of a full build.
 const TASK_LENGTH: usize = 16_384;
 
@@ -103,57 +100,6 @@ fn hash_nodes(nodes: &mut [Hash], children: &[Hash], count: usize, get_index: im
             *input = groups.get(get_index(position)).unwrap_or(&last_group);
         }
         let outputs = hash_batch(&inputs[..positions.len()]);
-        for (position, output) in positions.zip(&outputs) {
-            nodes[get_index(position)] = *output;
-        }
-    }
-}
-
-/// The records below one node of the lowest stored level of a compact table: 4 wallets or 16 accounts. Either way, each
-/// of that node's children is the hash of 128 bytes.
-pub const fn get_group_length<T>() -> usize {
-    GROUP_BYTES / size_of::<T>().next_power_of_two()
-}
-
-/// Sets `nodes[index]` to the node above group `first_group + index` of `records`, for the `count` indexes that
-/// `get_index` yields.
-pub fn hash_groups<T: Compactable>(
-    nodes: &mut [Hash],
-    records: &CompactColumn<T>,
-    first_group: usize,
-    count: usize,
-    get_index: impl Fn(usize) -> usize,
-) {
-    let group_length = get_group_length::<T>();
-    let get_range = |position| {
-        let start = (first_group + get_index(position)) * group_length;
-        start..start + group_length
-    };
-    let mut buffers = [[0u8; GROUP_BYTES]; BATCH_LENGTH];
-    let mut children = [[ZERO; BATCH_LENGTH]; 4];
-    for start in (0..count).step_by(BATCH_LENGTH) {
-        let positions = start..count.min(start + BATCH_LENGTH);
-        for position in positions.end..count.min(positions.end + BATCH_LENGTH) {
-            records.prefetch_range(get_range(position));
-            prefetch_item(nodes, get_index(position));
-        }
-        for (buffer, position) in buffers.iter_mut().zip(positions.clone()) {
-            let group = records.iter_range(get_range(position));
-            if group.len() < group_length {
-                buffer.fill(0);
-            }
-            for (padded, record) in buffer.chunks_exact_mut(GROUP_BYTES / group_length).zip(group) {
-                padded[..size_of::<T>()].copy_from_slice(bytemuck::bytes_of(&record));
-            }
-        }
-        let hash_inputs = |bytes: &[u8], input_count: usize| {
-            let inputs: &[[u8; 128]; BATCH_LENGTH] = bytemuck::from_bytes(bytes);
-            hash_batch(&inputs.each_ref()[..input_count])
-        };
-        for (index, buffers) in buffers.chunks(4).take(positions.len().div_ceil(4)).enumerate() {
-            children[index] = hash_inputs(buffers.as_flattened(), BATCH_LENGTH);
-        }
-        let outputs = hash_inputs(bytemuck::bytes_of(&children), positions.len());
         for (position, output) in positions.zip(&outputs) {
             nodes[get_index(position)] = *output;
         }

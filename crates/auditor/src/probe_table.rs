@@ -64,12 +64,32 @@ impl<E: TableEntry> ProbeTable<E> {
     /// Adds `entry`, even if an equal one is present.
     #[inline]
     pub fn insert(&mut self, entry: E) {
-        if 10 * (self.entry_count + 1) > 7 * self.slots.len() {
-            self.grow_slots();
-        }
+        self.reserve_slot();
         let position = self.find_position(entry.get_hash(), |_| false);
         self.slots[position] = entry;
         self.entry_count += 1;
+    }
+
+    /// Replaces the first entry that `is_match`, or else a zeroed one, with `replace` of it. Returns the replaced entry.
+    #[inline]
+    pub fn replace_entry(
+        &mut self,
+        hash: u32,
+        is_match: impl Fn(&E) -> bool,
+        replace: impl FnOnce(E) -> E,
+    ) -> E {
+        self.reserve_slot();
+        let position = self.find_position(hash, is_match);
+        let slot = &mut self.slots[position];
+        self.entry_count += usize::from(slot.is_free());
+        std::mem::replace(slot, replace(*slot))
+    }
+
+    #[inline]
+    fn reserve_slot(&mut self) {
+        if 10 * (self.entry_count + 1) > 7 * self.slots.len() {
+            self.grow_slots();
+        }
     }
 
     #[cold]

@@ -1,8 +1,12 @@
 //! Reads of the auditor's state after the head block, against which served answers are checked.
+//!
+//! Every wallet and account is verified before it is returned. The `read_` functions return a [`GroupMismatch`], and the
+//! others panic on one.
 
 use std::borrow::Cow;
 
 use crate::auditor::Auditor;
+use crate::groups::{GroupMismatch, GroupVerifier, GroupedRecord};
 use crate::payment_index::PaymentKey;
 use crate::records::{
     Account, Global, Hold, Limits, NONE, PaymentLog, PaymentPage, PaymentRecord, Policy, ShortHash,
@@ -11,11 +15,49 @@ use crate::records::{
 use crate::state::{RecordChange, StateChanges, Table};
 use crate::validators::Governance;
 
+fn unwrap_verified<T>(result: Result<T, GroupMismatch>) -> T {
+    result.unwrap_or_else(|mismatch| panic!("{mismatch}"))
+}
+
+fn iter_records<T: GroupedRecord>(verifier: &GroupVerifier<T>) -> impl ExactSizeIterator<Item = T> {
+    let mut records = verifier.iter_pieces().flat_map(unwrap_verified);
+    (0..verifier.get_length()).map(move |_| records.next().expect("the pieces cover the table"))
+}
+
 impl Auditor {
+    /// Fails if a block has had a mismatch, which leaves the state incomplete.
+    pub(crate) fn check_state(&self) -> Result<(), GroupMismatch> {
+        self.state.find_mismatch().map_or(Ok(()), Err)
+    }
+
+    /// Fills `bytes` with whole records of `table` from `first_index`, and with zeros beyond the table's length.
+    pub fn read_records(
+        &self,
+        table: Table,
+        first_index: u32,
+        bytes: &mut [u8],
+    ) -> Result<(), GroupMismatch> {
+        self.check_state()?;
+        self.state.view_table(table).read_records(first_index as usize, bytes)
+    }
+
+    /// Returns the record of `wallet`, or `None` if it does not exist.
+    pub fn read_wallet(&self, wallet: u32) -> Result<Option<Wallet>, GroupMismatch> {
+        self.check_state()?;
+        self.state.wallets.get_verifier().read_record(wallet)
+    }
+
+    /// Returns the record of `account`, or `None` if it does not exist.
+    pub fn read_account(&self, account: u32) -> Result<Option<Account>, GroupMismatch> {
+        self.check_state()?;
+        self.state.accounts.get_verifier().read_record(account)
+    }
+
     /// Returns a record's bytes (specification section 2), or `None` if it does not exist.
     pub fn get_record(&self, table: Table, index: u32) -> Option<Vec<u8>> {
         let (view, index) = (self.state.view_table(table), index as usize);
-        (index < view.get_length()).then(|| view.encode_records(index..index + 1).into_owned())
+        (index < view.get_length())
+            .then(|| unwrap_verified(view.encode_records(index..index + 1)).into_owned())
     }
 
     /// Returns the number of records in `table`, vacant ones included.
@@ -27,17 +69,17 @@ impl Auditor {
     /// [`Self::iter_wallets`] and [`Self::iter_accounts`] avoid.
     pub fn get_table_bytes(&self, table: Table) -> Cow<'_, [u8]> {
         let view = self.state.view_table(table);
-        view.encode_records(0..view.get_length())
+        unwrap_verified(view.encode_records(0..view.get_length()))
     }
 
-    /// Yields every wallet, by ascending id.
+    /// Yields every wallet, by ascending id. It verifies them on the global rayon pool.
     pub fn iter_wallets(&self) -> impl ExactSizeIterator<Item = Wallet> {
-        self.state.wallets.iter_records()
+        iter_records(self.state.wallets.get_verifier())
     }
 
-    /// Yields every account, by ascending id.
+    /// Yields every account, by ascending id. It verifies them on the global rayon pool.
     pub fn iter_accounts(&self) -> impl ExactSizeIterator<Item = Account> {
-        self.state.accounts.iter_records()
+        iter_records(self.state.accounts.get_verifier())
     }
 
     /// Lists the records that the head block wrote, with their prior values. It is empty once that block is finalized.
@@ -120,17 +162,17 @@ impl Auditor {
 
     /// Returns the policy of `wallet`, or `None` if it has none.
     pub fn find_policy(&self, wallet: u32) -> Option<&Policy> {
-        self.state.find_policy(wallet)
+        self.state.policies.find_record(self.find_wallet(wallet)?.policy.checked_sub(1)?)
     }
 
     /// Returns the record of `wallet`, or `None` if it does not exist.
     pub fn find_wallet(&self, wallet: u32) -> Option<Wallet> {
-        self.state.wallets.copy_record(wallet)
+        unwrap_verified(self.read_wallet(wallet))
     }
 
     /// Returns the record of `account`, or `None` if it does not exist.
     pub fn find_account(&self, account: u32) -> Option<Account> {
-        self.state.accounts.copy_record(account)
+        unwrap_verified(self.read_account(account))
     }
 
     /// Returns the balance of `account`, or `None` if it does not exist.

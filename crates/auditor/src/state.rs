@@ -10,13 +10,13 @@ use bytemuck::Pod;
 use crate::Hash;
 use crate::acceptance_filter::AcceptanceFilter;
 use crate::book_table::{Book, BookJournal};
-use crate::compact::CompactColumn;
 use crate::extensions::{ExtensionChanges, Extensions};
 use crate::genesis::GenesisValidators;
-use crate::indexes::{Counts, HoldIndex, TradeSequenceIndex, iter_payer_wallets};
+use crate::groups::{GroupMismatch, GroupVerifier};
+use crate::indexes::{HoldIndex, TradeSequenceIndex, WalletHoldCounts};
 use crate::payment_index::{IndexChange, PaymentIndex};
 use crate::records::{Account, Asset, Global, Hold, Market, Order, Policy, Seat, TradeSequence, Wallet};
-use crate::table::{Changes, CompactTable, LoggedTable, Storage};
+use crate::table::{Changes, LoggedTable, VerifiedTable};
 use crate::validators::Governance;
 
 /// Names one of the state's tables.
@@ -136,13 +136,11 @@ pub struct State {
     pub old_settings: Settings,
     pub policies: LoggedTable<Policy>,
     pub trade_sequences: LoggedTable<TradeSequence, TradeSequenceIndex>,
-    pub wallets: CompactTable<Wallet>,
-    pub accounts: CompactTable<Account>,
+    pub wallets: VerifiedTable<Wallet>,
+    pub accounts: VerifiedTable<Account>,
     pub assets: LoggedTable<Asset>,
     pub holds: LoggedTable<Hold, HoldIndex>,
-    /// The number of live holds on all accounts of each wallet. A hold does not name the wallet, so `HoldIndex`
-    /// cannot keep it.
-    pub wallet_hold_counts: Counts,
+    pub wallet_hold_counts: WalletHoldCounts,
     pub markets: LoggedTable<Market>,
     /// One per market.
     pub books: Vec<Book>,
@@ -186,8 +184,8 @@ pub struct MinorChanges {
     pub trade_sequences: Changes<TradeSequence>,
     pub assets: Changes<Asset>,
     pub holds: Changes<Hold>,
+    pub wallet_hold_counts: Vec<(u32, bool)>,
     pub markets: Changes<Market>,
-
     pub extensions: ExtensionChanges,
     pub payment_index: Vec<IndexChange>,
 }
@@ -219,6 +217,7 @@ impl State {
             trade_sequences: self.trade_sequences.list_changes(),
             assets: self.assets.list_changes(),
             holds: self.holds.list_changes(),
+            wallet_hold_counts: self.wallet_hold_counts.log.clone(),
             markets: self.markets.list_changes(),
             extensions: self.extensions.list_changes(),
             payment_index: self.payment_index.log.clone(),
@@ -230,28 +229,24 @@ impl State {
         self.old_settings = self.get_settings();
         self.policies.clear_log();
         self.trade_sequences.clear_log();
-        self.wallets.clear_log();
-        self.accounts.clear_log();
+        self.wallets.end_block();
+        self.accounts.end_block();
         self.assets.clear_log();
         self.holds.clear_log();
+        self.wallet_hold_counts.log.clear();
         self.markets.clear_log();
         self.extensions.clear_logs();
         self.payment_index.log.clear();
     }
 
-    pub fn revert_changes(&mut self, changes: &StateChanges) {
-        let counts = &mut self.wallet_hold_counts;
-        iter_payer_wallets(&changes.minor.holds.after, &self.accounts)
-            .for_each(|wallet| counts.decrement_count(wallet));
-        iter_payer_wallets(&changes.minor.holds.before, &self.accounts)
-            .for_each(|wallet| counts.increment_count(wallet));
+    /// Returns the groups of wallets and of accounts whose nodes it restored.
+    pub fn revert_changes(&mut self, changes: &StateChanges) -> [Vec<u32>; 2] {
+        self.wallet_hold_counts.revert_changes(&changes.minor.wallet_hold_counts);
         self.old_settings = changes.minor.settings[0].clone();
         (self.global.min_fee, self.governance) =
             (self.old_settings.min_fee, self.old_settings.governance.clone());
         self.policies.revert_changes(&changes.minor.policies);
         self.trade_sequences.revert_changes(&changes.minor.trade_sequences);
-        self.wallets.revert_changes(&changes.wallets);
-        self.accounts.revert_changes(&changes.accounts);
         self.assets.revert_changes(&changes.minor.assets);
         self.holds.revert_changes(&changes.minor.holds);
         self.markets.revert_changes(&changes.minor.markets);
@@ -264,14 +259,20 @@ impl State {
             self.deadline_markets.insert(book_changes.market);
         }
         self.books.truncate(self.markets.len());
+        [self.wallets.revert_block(), self.accounts.revert_block()]
+    }
+
+    /// If there is one, the state is that of an incomplete block.
+    pub fn find_mismatch(&self) -> Option<GroupMismatch> {
+        self.wallets.get_storage().find_mismatch().or(self.accounts.get_storage().find_mismatch())
     }
 
     /// The tables of an unknown market are empty.
     pub fn view_table(&self, table: Table) -> TableView<'_> {
         let find_book = |market: u32| self.books.get(market as usize);
         match table {
-            Table::Wallets => TableView::Wallets(self.wallets.get_storage()),
-            Table::Accounts => TableView::Accounts(self.accounts.get_storage()),
+            Table::Wallets => TableView::Wallets(self.wallets.get_verifier()),
+            Table::Accounts => TableView::Accounts(self.accounts.get_verifier()),
             Table::Policies => TableView::from_records(&self.policies),
             Table::TradeSequences => TableView::from_records(&self.trade_sequences),
             Table::Assets => TableView::from_records(&self.assets),
@@ -288,12 +289,12 @@ impl State {
     }
 }
 
-/// Reads any table in the specification's encoding.
+/// Reads any table in the specification's encoding, between blocks.
 #[derive(Clone, Copy)]
 pub enum TableView<'a> {
     Encoded { bytes: &'a [u8], record_size: usize },
-    Wallets(&'a CompactColumn<Wallet>),
-    Accounts(&'a CompactColumn<Account>),
+    Wallets(&'a GroupVerifier<Wallet>),
+    Accounts(&'a GroupVerifier<Account>),
 }
 
 impl<'a> TableView<'a> {
@@ -304,25 +305,35 @@ impl<'a> TableView<'a> {
     pub fn get_length(self) -> usize {
         match self {
             Self::Encoded { bytes, record_size } => bytes.len() / record_size,
-            Self::Wallets(column) => column.get_length(),
-            Self::Accounts(column) => column.get_length(),
+            Self::Wallets(verifier) => verifier.get_length(),
+            Self::Accounts(verifier) => verifier.get_length(),
+        }
+    }
+
+    /// Fills `output` with the records from `first_index`, and with zeros beyond the table's length.
+    pub fn read_records(self, first_index: usize, output: &mut [u8]) -> Result<(), GroupMismatch> {
+        match self {
+            Self::Encoded { bytes, record_size } => {
+                let bytes = bytes.get(first_index * record_size..).unwrap_or_default();
+                let (copies, zeros) = output.split_at_mut(bytes.len().min(output.len()));
+                copies.copy_from_slice(&bytes[..copies.len()]);
+                zeros.fill(0);
+                Ok(())
+            }
+            Self::Wallets(verifier) => verifier.read_records(first_index, output),
+            Self::Accounts(verifier) => verifier.read_records(first_index, output),
         }
     }
 
     /// Returns the records of `range`, which must exist.
-    pub fn encode_records(self, range: Range<usize>) -> Cow<'a, [u8]> {
-        fn concatenate_records<T: Pod>(records: impl ExactSizeIterator<Item = T>) -> Vec<u8> {
-            let mut bytes = Vec::with_capacity(records.len() * size_of::<T>());
-            records.for_each(|record| bytes.extend_from_slice(bytemuck::bytes_of(&record)));
-            bytes
-        }
-        match self {
+    pub fn encode_records(self, range: Range<usize>) -> Result<Cow<'a, [u8]>, GroupMismatch> {
+        Ok(match self {
             Self::Encoded { bytes, record_size } => {
                 bytes[range.start * record_size..range.end * record_size].into()
             }
-            Self::Wallets(column) => concatenate_records(column.iter_range(range)).into(),
-            Self::Accounts(column) => concatenate_records(column.iter_range(range)).into(),
-        }
+            Self::Wallets(verifier) => verifier.encode_records(range)?.into(),
+            Self::Accounts(verifier) => verifier.encode_records(range)?.into(),
+        })
     }
 }
 

@@ -7,7 +7,7 @@ use std::ops::Deref;
 use bytemuck::Pod;
 
 use crate::column::Column;
-use crate::compact::{CompactColumn, Compactable};
+use crate::groups::{BlockStorage, GroupVerifier, GroupedRecord};
 use crate::prefetch::{PREFETCH_LENGTH, prefetch_item};
 use crate::radix_sort::sort_by_index;
 
@@ -196,7 +196,7 @@ impl<T: Pod, I> Deref for IndexedTable<T, I> {
     }
 }
 
-pub type CompactTable<T> = LoggedTable<T, (), CompactColumn<T>>;
+pub type VerifiedTable<T> = LoggedTable<T, (), BlockStorage<T>>;
 
 pub struct LoggedTable<T, I = (), S = Column<T>> {
     table: IndexedTable<T, I, S>,
@@ -219,17 +219,53 @@ impl<T: Pod, I> LoggedTable<T, I> {
     }
 }
 
-impl<T: Compactable> CompactTable<T> {
-    pub fn iter_records(&self) -> impl ExactSizeIterator<Item = T> {
-        self.table.records.iter_records()
+impl<T: GroupedRecord> VerifiedTable<T> {
+    pub fn from_verifier(verifier: GroupVerifier<T>) -> Self {
+        Self::from_table(IndexedTable {
+            records: BlockStorage::new(verifier),
+            lookup: (),
+            record_type: PhantomData,
+        })
+    }
+
+    pub fn get_verifier(&self) -> &GroupVerifier<T> {
+        self.table.records.get_verifier()
+    }
+
+    pub fn get_storage_mut(&mut self) -> &mut BlockStorage<T> {
+        &mut self.table.records
+    }
+
+    pub fn end_block(&mut self) {
+        self.clear_log();
+        self.table.records.end_block();
+    }
+
+    /// Undoes the latest block that has not been undone, and returns the groups that it wrote.
+    pub fn revert_block(&mut self) -> Vec<u32> {
+        let groups = self.table.records.revert_block();
+        self.clear_log();
+        groups
+    }
+}
+
+impl<T: Pod, I: Index<T>> LoggedTable<T, I> {
+    pub fn new(records: Column<T>) -> Self {
+        Self::from_table(IndexedTable::new(records))
+    }
+
+    /// Undoes the latest block that has not been undone.
+    pub fn revert_changes(&mut self, changes: &Changes<T>) {
+        self.table.revert_changes(changes);
+        self.old_length = changes.old_length;
     }
 }
 
 impl<T: Pod, I: Index<T>, S: Storage<T>> LoggedTable<T, I, S> {
-    pub fn new(records: S) -> Self {
+    fn from_table(table: IndexedTable<T, I, S>) -> Self {
         Self {
-            old_length: records.get_length() as u32,
-            table: IndexedTable::new(records),
+            old_length: table.records.get_length() as u32,
+            table,
             log: Vec::new(),
             log_indexes: Vec::new(),
             savepoint: 0,
@@ -338,12 +374,6 @@ impl<T: Pod, I: Index<T>, S: Storage<T>> LoggedTable<T, I, S> {
         self.log.clear();
         self.log_indexes.clear();
         (self.savepoint, self.old_length) = (0, self.table.records.get_length() as u32);
-    }
-
-    /// Undoes the latest block that has not been undone.
-    pub fn revert_changes(&mut self, changes: &Changes<T>) {
-        self.table.revert_changes(changes);
-        self.old_length = changes.old_length;
     }
 }
 

@@ -76,7 +76,7 @@ impl History {
             hasher: SipHasher13::new_with_keys(keys.hash_one(0), keys.hash_one(1)),
             table: ShardedTable::default(),
             undo_log: VecDeque::new(),
-            acceptance_filter: AcceptanceFilter::from_state(state),
+            acceptance_filter: state.acceptance_filter.clone(),
         };
         let (tables, mut lengths) = (&state.extensions, foldhash::HashMap::default());
         for log in tables.payment_logs.iter() {

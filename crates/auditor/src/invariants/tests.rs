@@ -7,7 +7,7 @@ use crate::block::CheckedBlock;
 use crate::programs::run_block;
 use crate::receipts::Receipts;
 use crate::records::{Hold, Order};
-use crate::snapshot::load_state;
+use crate::snapshot::load_whole_state;
 use crate::state::State;
 use crate::test_support::instructions::*;
 use crate::test_support::{Chain, Draft, derive_key};
@@ -47,7 +47,7 @@ pub(super) fn check_run(
     block: &CheckedBlock,
     run: impl FnOnce(&mut State) -> Receipts,
 ) -> Option<u8> {
-    let (_, mut state, commitment) = load_state(&chain.write_snapshot()[..], None).unwrap();
+    let ((_, mut state, commitment), _) = load_whole_state(&chain.write_snapshot()[..]).unwrap();
     state.genesis = chain.auditor.state.genesis.clone();
     let (mut summaries, mut history) = (Summaries::from_state(&state), History::from_state(&state));
     let (receipts, state) = (&run(&mut state), &state);

@@ -73,7 +73,7 @@ impl Interpreter<'_> {
         let hold = Hold::new(from, to, hold_id, amount, expiry).with_terms(has_terms);
         self.state.accounts.update_record(from, |account| account.held += amount);
         let index = self.state.holds.store_record(vacant_index, hold);
-        self.state.wallet_hold_counts.increment_count(account.wallet);
+        self.state.wallet_hold_counts.change_count(account.wallet, true);
         self.receipts.emit_hold([EventTag::HoldPlaced, EventTag::TimedHoldPlaced], &hold);
         if has_terms {
             let terms_hash = payment.expect("request_acceptance has a payment id").terms_hash;
@@ -103,7 +103,7 @@ impl Interpreter<'_> {
         if live_count < MIN_PRICED_LIVE_HOLDS {
             return Ok(());
         }
-        let hold_count = self.state.wallet_hold_counts.get_count(wallet);
+        let hold_count = self.state.wallet_hold_counts.counts.get_count(wallet);
         let fee_units = compute_hold_fee_units(self.rules, live_count, hold_count, lifetime_slots);
         let required_fee = u128::from(self.state.global.min_fee) * fee_units;
         require_condition(u128::from(transaction.fee) >= required_fee, Code::LimitExceeded)
@@ -189,9 +189,9 @@ impl Interpreter<'_> {
     fn change_hold(&mut self, index: u32, hold: Hold) {
         let old_amount =
             self.state.holds.update_record(index, |record| std::mem::replace(record, hold)).amount;
-        self.state
-            .accounts
-            .update_record(hold.get_from(), |account| account.held = account.held - old_amount + hold.amount);
+        self.state.accounts.update_record(hold.get_from(), |account| {
+            account.held = account.held.wrapping_sub(old_amount).wrapping_add(hold.amount)
+        });
         self.receipts.emit_hold([EventTag::HoldChanged, EventTag::TimedHoldChanged], &hold);
     }
 
@@ -210,8 +210,11 @@ impl Interpreter<'_> {
 
     pub(super) fn close_hold(&mut self, index: u32, reason: CloseReason) {
         let hold = self.state.holds.update_record(index, |hold| std::mem::replace(hold, Hold::zeroed()));
-        self.state.accounts.update_record(hold.get_from(), |account| account.held -= hold.amount);
-        self.state.wallet_hold_counts.decrement_count(self.state.accounts.get_record(hold.get_from()).wallet);
+        let wallet = self.state.accounts.update_record(hold.get_from(), |account| {
+            account.held = account.held.wrapping_sub(hold.amount);
+            account.wallet
+        });
+        self.state.wallet_hold_counts.change_count(wallet, false);
         let terms = &mut self.state.extensions.hold_terms;
         if let Some(terms_index) = terms.get_lookup().by_hold.get(&index).copied() {
             terms.update_record(terms_index, |terms| *terms = HoldTerms::zeroed());

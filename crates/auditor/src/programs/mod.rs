@@ -313,7 +313,8 @@ impl Interpreter<'_> {
         self.state.accounts.copy_record(id).ok_or(Code::UnknownAccount)
     }
 
-    // Balances wrap instead of panicking: only a bug can overflow one, and the invariants then report it.
+    // Balances and held amounts wrap instead of panicking: only a bug or a placeholder can overflow one, and the block then
+    // has no result.
     fn lower_balance(&mut self, tag: EventTag, id: u32, amount: u64) {
         let balance = self.state.accounts.update_record(id, |account| {
             account.balance = account.balance.wrapping_sub(amount);

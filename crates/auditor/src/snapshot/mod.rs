@@ -25,31 +25,30 @@ use crate::acceptance_filter::AcceptanceFilter;
 use crate::auditor::Head;
 use crate::book_table::{Book, BookJournal};
 use crate::column::{Column, map_address_space};
-use crate::commitment::{
-    Commit, Commitment, EMPTY_COMMIT, TableTree, encode_commit, hash_market, hash_state, is_leaf,
-};
+use crate::commitment::{Commit, Commitment, EMPTY_COMMIT, encode_commit, hash_market, hash_state, is_leaf};
 use crate::compact::{CompactColumn, Compactable};
 use crate::extensions::{EXTENSION_TABLES, Extensions, TableSource};
-use crate::indexes::{Counts, iter_payer_wallets};
+use crate::groups::{GroupMismatch, GroupSource, GroupTree, GroupVerifier, OwnSource};
+use crate::indexes::WalletHoldCounts;
 use crate::invariants::Violation;
 use crate::merkle::{DEPTH, compute_root, hash_records};
 use crate::payment_index::PaymentIndex;
 use crate::records::{
     Account, Global, HoldTerms, Limits, MAX_ASSETS, MAX_MARKETS, MAX_TABLE_LENGTH, PaymentLog, PaymentPage,
-    PaymentRecord, Policy, Record, TemporarySequence, TradeSequence, Wallet,
+    PaymentRecord, Policy, Record, TemporarySequence, TradeSequence, Wallet, is_vacant,
 };
 use crate::state::{Settings, State, Table};
-use crate::table::LoggedTable;
+use crate::table::{LoggedTable, VerifiedTable};
 use crate::validators::Governance;
 use crate::{Hash, ZERO};
 pub use piecewise_scan::InvariantScan;
-use preload::HashedTable;
-pub use preload::{PreloadedTables, RecordSink};
+pub use preload::{HashedTables, PreloadedTables, RecordSink};
 use scan::Scan;
 
 const MAGIC: [u8; 8] = *b"MESASNAP";
 /// Above the size of a record with 65,535 members.
 const MAX_GOVERNANCE_BYTES: usize = 32 << 20;
+const WRITE_STEP_LENGTH: usize = 32 * CHUNK_LENGTH;
 const LOAD_STEP_LENGTH: usize = 512 * CHUNK_LENGTH;
 /// The address space of full tables of wallets, accounts and payment records: the whole records, their compact forms and
 /// their trees.
@@ -73,6 +72,8 @@ pub enum SnapshotError {
     Violation(Violation),
     #[error("in the snapshot, {0}")]
     Inconsistent(String),
+    #[error(transparent)]
+    GroupMismatch(#[from] GroupMismatch),
 }
 
 impl SnapshotError {
@@ -136,7 +137,7 @@ impl<R: Read> Source<R> {
     }
 
     /// Reads wallets or accounts. It proceeds in steps so that a false length commits little memory.
-    fn read_hashed_table<T: Compactable>(&mut self) -> Result<HashedTable<T>, SnapshotError> {
+    fn read_compact_table<T: Compactable>(&mut self) -> Result<CompactColumn<T>, SnapshotError> {
         let (length, mut records) = (self.read_length(MAX_TABLE_LENGTH)?, CompactColumn::create_empty());
         let mut buffer = vec![T::zeroed(); length.min(CHUNK_LENGTH)];
         for start in (0..length).step_by(CHUNK_LENGTH) {
@@ -147,7 +148,7 @@ impl<R: Read> Source<R> {
             self.read_records(chunk)?;
             (start..).zip(chunk).for_each(|(index, record)| records.set_record(index, record));
         }
-        Ok(HashedTable { tree: TableTree::from_compact_table(&records), records })
+        Ok(records)
     }
 
     /// Passes a table to `visit` in chunks and returns its commit.
@@ -329,34 +330,61 @@ pub fn verify_snapshot(reader: impl Read) -> Result<Head, SnapshotError> {
     Ok(head)
 }
 
-/// Loads a snapshot with the same checks as [`verify_snapshot`], hashing on the rayon pool. With `preloaded` tables, which
-/// `reader` omits, it scans only the markets unless the state is a genesis.
-pub(crate) fn load_state(
-    reader: impl Read,
-    preloaded: Option<PreloadedTables>,
-) -> Result<(Head, State, Commitment), SnapshotError> {
-    // A small table reserves its address space only when it grows, inside a block, where a refusal would abort.
-    drop(map_address_space(PROBED_ADDRESS_BYTES)?);
+pub(crate) type LoadedState = (Head, State, Commitment);
+
+/// Loads a snapshot with the same checks as [`verify_snapshot`], hashing on the rayon pool.
+pub(crate) fn load_whole_state(reader: impl Read) -> Result<(LoadedState, Arc<OwnSource>), SnapshotError> {
+    probe_address_space()?;
     let mut source = Source(reader);
-    let (version, head, global) = source.read_header()?;
-    let is_scanned = preloaded.is_none() || head.height == 0;
-    let PreloadedTables { wallets, accounts } = match preloaded {
-        Some(tables) => tables,
-        None => {
-            PreloadedTables { wallets: source.read_hashed_table()?, accounts: source.read_hashed_table()? }
-        }
-    };
-    let trees = (wallets.tree, accounts.tree);
-    let (wallets, accounts) = (LoggedTable::new(wallets.records), LoggedTable::new(accounts.records));
+    let header = source.read_header()?;
+    let (wallets, accounts) = (source.read_compact_table()?, source.read_compact_table()?);
+    let tables = HashedTables::from_columns(&wallets, &accounts)?;
+    let groups = Arc::new(OwnSource::new(wallets, accounts));
+    Ok((load_state(source, header, tables, groups.clone(), true)?, groups))
+}
+
+/// `reader` omits the wallets and the accounts. It scans only the markets unless the state is a genesis.
+pub(crate) fn load_confirmed_state(
+    reader: impl Read,
+    tables: HashedTables,
+    groups: Arc<dyn GroupSource>,
+) -> Result<LoadedState, SnapshotError> {
+    let mut source = Source(reader);
+    let header = source.read_header()?;
+    load_state(source, header, tables, groups, header.1.height == 0)
+}
+
+/// A small table reserves its address space only when it grows, inside a block, where a refusal would abort.
+fn probe_address_space() -> io::Result<()> {
+    map_address_space(PROBED_ADDRESS_BYTES).map(drop)
+}
+
+/// Reads what follows the accounts.
+fn load_state(
+    mut source: Source<impl Read>,
+    (version, head, global): (u32, Head, Global),
+    tables: HashedTables,
+    groups: Arc<dyn GroupSource>,
+    is_scanned: bool,
+) -> Result<LoadedState, SnapshotError> {
+    let trees = (
+        GroupTree::new::<Wallet>(tables.wallets.clone()),
+        GroupTree::new::<Account>(tables.accounts.clone()),
+    );
+    let wallets = VerifiedTable::from_verifier(GroupVerifier::new(groups.clone(), tables.wallets));
+    let accounts = VerifiedTable::from_verifier(GroupVerifier::new(groups, tables.accounts));
     let assets = LoggedTable::new(source.read_table(MAX_ASSETS)?);
     let holds = LoggedTable::new(source.read_table(MAX_TABLE_LENGTH)?);
     let markets = LoggedTable::new(source.read_table(MAX_MARKETS)?);
     let mut scan = Scan::new(global, head.slot);
     // A book must be valid before it is indexed, and so before the state hash is known.
     let to_malformed = |error: SnapshotError| SnapshotError::Malformed(error.to_string());
-    match is_scanned {
-        true => scan.visit_wallets(wallets.iter_records()).map_err(to_malformed)?,
-        false => scan.skip_wallets(wallets.iter_records().len() as u32),
+    if is_scanned {
+        for piece in wallets.get_verifier().iter_pieces() {
+            scan.visit_wallets(piece?.into_iter()).map_err(to_malformed)?;
+        }
+    } else {
+        scan.skip_wallets(wallets.get_length() as u32);
     }
     let mut books = Vec::new();
     for (id, market) in markets.iter().enumerate() {
@@ -368,8 +396,7 @@ pub(crate) fn load_state(
     let trade_sequences = source.read_trade_sequences(version)?;
     let extensions = source.read_extensions(version)?;
     source.check_end()?;
-    let mut wallet_hold_counts = Counts::default();
-    iter_payer_wallets(&holds, &accounts).for_each(|wallet| wallet_hold_counts.increment_count(wallet));
+    let acceptance_filter = AcceptanceFilter::from_policies(&tables.wallet_policies, &policies);
     let deadline_markets = (0..books.len() as u32).collect();
     let mut state = State {
         chain_id: head.chain_id,
@@ -383,34 +410,46 @@ pub(crate) fn load_state(
         accounts,
         assets,
         holds,
-        wallet_hold_counts,
+        wallet_hold_counts: WalletHoldCounts::default(),
         markets,
         books,
         book_journal: BookJournal::default(),
         deadline_markets,
         extensions,
         payment_index: PaymentIndex::create_empty(),
-        acceptance_filter: AcceptanceFilter::default(),
+        acceptance_filter,
     };
     let commitment = Commitment::from_state(&state, trees.0, trees.1);
     check_state_hash(&head, commitment.compute_state_hash(&global))?;
     if is_scanned {
         finish_scan(scan, &state)?;
     }
-    (state.payment_index, state.acceptance_filter) =
-        (PaymentIndex::from_tables(&state.extensions), AcceptanceFilter::from_state(&state));
+    (state.payment_index, state.wallet_hold_counts) =
+        (PaymentIndex::from_tables(&state.extensions), count_wallet_holds(&state)?);
     Ok((head, state, commitment))
+}
+
+fn count_wallet_holds(state: &State) -> Result<WalletHoldCounts, GroupMismatch> {
+    let payers =
+        Vec::from_iter(state.holds.iter().filter(|hold| !is_vacant(*hold)).map(|hold| hold.get_from()));
+    let mut wallet_holds = WalletHoldCounts::default();
+    for wallet in state.accounts.get_verifier().map_records(&payers, |account| account.wallet)? {
+        wallet_holds.counts.increment_count(wallet);
+    }
+    Ok(wallet_holds)
 }
 
 /// `scan` has visited the wallets and the markets of `state`.
 fn finish_scan(mut scan: Scan, state: &State) -> Result<(), SnapshotError> {
-    scan.visit_accounts(state.accounts.iter_records())?;
+    for piece in state.accounts.get_verifier().iter_pieces() {
+        scan.visit_accounts(piece?.into_iter())?;
+    }
     scan.visit_holds(state.holds.iter().copied())?;
     scan.visit_policies(state.policies.iter().copied())?;
     scan.visit_trade_sequences(state.trade_sequences.iter().copied())?;
     for table in EXTENSION_TABLES {
         let view = state.view_table(table);
-        scan.visit_extension(table, &view.encode_records(0..view.get_length()))?;
+        scan.visit_extension(table, &view.encode_records(0..view.get_length())?)?;
     }
     scan.check_totals(&state.assets)
 }
@@ -463,8 +502,10 @@ fn write_table(writer: &mut impl Write, state: &State, table: Table) -> io::Resu
     let view = state.view_table(table);
     let length = view.get_length();
     writer.write_all(&(length as u32).to_le_bytes())?;
-    for start in (0..length).step_by(CHUNK_LENGTH) {
-        writer.write_all(&view.encode_records(start..length.min(start + CHUNK_LENGTH)))?;
+    for start in (0..length).step_by(WRITE_STEP_LENGTH) {
+        writer.write_all(
+            &view.encode_records(start..length.min(start + WRITE_STEP_LENGTH)).map_err(io::Error::other)?,
+        )?;
     }
     Ok(())
 }

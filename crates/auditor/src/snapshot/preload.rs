@@ -1,114 +1,161 @@
-//! Loads and hashes the wallets and the accounts piece by piece, on the threads that read them.
+//! Hashes the wallets and the accounts piece by piece, on the threads that read them, and keeps only the groups' nodes.
 
 use std::io;
+use std::sync::Arc;
 
-use bytemuck::Pod;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
+use rayon::prelude::*;
 
-use super::{CHUNK_LENGTH, PROBED_ADDRESS_BYTES};
-use crate::column::{Column, map_address_space};
-use crate::commitment::{TableTree, is_leaf};
+use super::{CHUNK_LENGTH, probe_address_space};
+use crate::Hash;
+use crate::column::Column;
 use crate::compact::{CompactColumn, Compactable};
-use crate::merkle::{compute_parents, get_group_length, hash_records};
+use crate::groups::{GroupNodes, GroupedRecord, OwnSource, hash_groups};
 use crate::records::{Account, MAX_TABLE_LENGTH, Wallet};
-use crate::{Hash, ZERO};
 
 /// Takes the index of a first record and the encoding of consecutive ones, in any order and on any thread. The index is a
 /// multiple of 4,096, and so is the number of records unless they end the table.
 pub type RecordSink<'a> = &'a (dyn Fn(usize, &[u8]) + Sync);
 
-/// The wallets or the accounts, with their tree. A record that was never supplied is zero in both.
-pub(super) struct HashedTable<T: Compactable> {
-    pub(super) records: CompactColumn<T>,
-    pub(super) tree: TableTree,
+/// The hashes of the two tables that [`Auditor::load_with_source`](crate::Auditor::load_with_source) does not read itself.
+/// A record that was never supplied counts as zero.
+pub struct HashedTables {
+    pub(super) wallets: Arc<RwLock<GroupNodes>>,
+    pub(super) accounts: Arc<RwLock<GroupNodes>>,
+    /// The id and the `policy` of each wallet that has one.
+    pub(super) wallet_policies: Vec<(u32, u32)>,
 }
 
-/// The two tables that [`Auditor::load_confirmed_state`](crate::Auditor::load_confirmed_state) does not read itself.
-pub struct PreloadedTables {
-    pub(super) wallets: HashedTable<Wallet>,
-    pub(super) accounts: HashedTable<Account>,
-}
-
-impl PreloadedTables {
-    /// Builds the wallets and the accounts, which have `lengths`. `read_records` passes their records to the sinks in that
+impl HashedTables {
+    /// Hashes the wallets and the accounts, which have `lengths`. `read_records` passes their records to the sinks in that
     /// order. Returns its result too.
     pub fn load<R>(
         lengths: [usize; 2],
         read_records: impl FnOnce([RecordSink<'_>; 2]) -> R,
     ) -> io::Result<(Self, R)> {
-        drop(map_address_space(PROBED_ADDRESS_BYTES)?);
-        let (wallets, inner) = HashedTable::load(lengths[0], |wallet_sink| {
-            HashedTable::load(lengths[1], |account_sink| read_records([wallet_sink, account_sink]))
-        })?;
-        inner.map(|(accounts, result)| (Self { wallets, accounts }, result))
+        probe_address_space()?;
+        let (mut wallet_nodes, mut account_nodes) =
+            (create_nodes::<Wallet>(lengths[0])?, create_nodes::<Account>(lengths[1])?);
+        let (wallet_chunks, account_chunks) =
+            (split_nodes::<Wallet>(&mut wallet_nodes), split_nodes::<Account>(&mut account_nodes));
+        let result = read_records([
+            &|first_index, bytes| {
+                hash_piece::<Wallet>(&wallet_chunks, lengths[0], first_index, bytes, list_policies)
+            },
+            &|first_index, bytes| {
+                hash_piece::<Account>(&account_chunks, lengths[1], first_index, bytes, |_, _| Vec::new())
+            },
+        ]);
+        let wallet_policies =
+            wallet_chunks.into_iter().flat_map(|chunk| chunk.into_inner().policies).collect();
+        drop(account_chunks);
+        let wallets = Arc::new(GroupNodes::new::<Wallet>(wallet_nodes, lengths[0]).into());
+        let accounts = Arc::new(GroupNodes::new::<Account>(account_nodes, lengths[1]).into());
+        Ok((Self { wallets, accounts, wallet_policies }, result))
     }
-}
 
-struct Chunk<'a, T: Compactable> {
-    items: &'a mut [T::Compact],
-    nodes: &'a mut [Hash],
-    /// The records without a compact form, each after its index.
-    overflow_records: Vec<(usize, T)>,
-}
-
-fn compute_group_nodes<T: Pod>(records: &[T]) -> Vec<Hash> {
-    if is_leaf::<T>() {
-        return compute_parents(&compute_parents(bytemuck::cast_slice(records)));
-    }
-    let mut leaves = vec![ZERO; records.len()];
-    hash_records(&mut leaves, records, records.len(), |index| index);
-    compute_parents(&leaves)
-}
-
-impl<T: Compactable> Chunk<'_, T> {
-    /// It hashes what the compact forms expand to, so the tree covers the stored records and not the supplied ones.
-    fn store_records(&mut self, first_index: usize, bytes: &[u8]) {
-        assert_eq!(bytes.len(), self.items.len() * size_of::<T>(), "a piece ends within a chunk");
-        self.overflow_records.clear();
-        let records = bytes.chunks_exact(size_of::<T>()).map(bytemuck::pod_read_unaligned::<T>);
-        let store_record =
-            |(offset, (item, record)): (usize, (&mut T::Compact, T))| match record.compact_record() {
-                Some(compact) => {
-                    *item = compact;
-                    T::expand_record(item)
-                }
-                None => {
-                    self.overflow_records.push((first_index + offset, record));
-                    record
-                }
-            };
-        let stored = Vec::from_iter(self.items.iter_mut().zip(records).enumerate().map(store_record));
-        self.nodes.copy_from_slice(&compute_group_nodes(&stored));
-    }
-}
-
-impl<T: Compactable> HashedTable<T> {
-    /// Builds a table of `length` records, which `read_records` passes to its argument. Returns the result of that too.
-    fn load<R>(length: usize, read_records: impl FnOnce(RecordSink<'_>) -> R) -> io::Result<(Self, R)> {
-        if length > MAX_TABLE_LENGTH {
-            return Err(io::Error::other(format!("length is {length}, expected at most {MAX_TABLE_LENGTH}")));
+    /// Hashes the columns on the rayon pool.
+    pub(super) fn from_columns(
+        wallets: &CompactColumn<Wallet>,
+        accounts: &CompactColumn<Account>,
+    ) -> io::Result<Self> {
+        fn pass_records<T: Compactable>(column: &CompactColumn<T>, sink: RecordSink<'_>) {
+            (0..column.get_length()).into_par_iter().step_by(CHUNK_LENGTH).for_each(|start| {
+                sink(
+                    start,
+                    bytemuck::cast_slice(&Vec::from_iter(column.iter_range(start..start + CHUNK_LENGTH))),
+                )
+            });
         }
-        let (mut records, group_length) = (CompactColumn::<T>::create_empty(), get_group_length::<T>());
-        let mut nodes = Column::<Hash>::new(T::MAX_COUNT / group_length);
-        nodes.try_resize(length.div_ceil(group_length))?;
-        let parts = records
-            .append_items(length)?
-            .chunks_mut(CHUNK_LENGTH)
-            .zip(nodes.chunks_mut(CHUNK_LENGTH / group_length));
-        let chunks = Vec::from_iter(
-            parts.map(|(items, nodes)| Mutex::new(Chunk::<T> { items, nodes, overflow_records: Vec::new() })),
-        );
-        let result = read_records(&|first_index, bytes| {
-            assert!(first_index.is_multiple_of(CHUNK_LENGTH), "a piece starts at index {first_index}");
-            for (index, bytes) in
-                (first_index / CHUNK_LENGTH..).zip(bytes.chunks(CHUNK_LENGTH * size_of::<T>()))
-            {
-                chunks[index].lock().store_records(index * CHUNK_LENGTH, bytes);
+        let (tables, ()) =
+            Self::load([wallets.get_length(), accounts.get_length()], |[wallet_sink, account_sink]| {
+                pass_records(wallets, wallet_sink);
+                pass_records(accounts, account_sink);
+            })?;
+        Ok(tables)
+    }
+}
+
+/// What is kept of `CHUNK_LENGTH` records.
+struct Chunk<'a> {
+    nodes: &'a mut [Hash],
+    policies: Vec<(u32, u32)>,
+}
+
+fn create_nodes<T: GroupedRecord>(length: usize) -> io::Result<Column<Hash>> {
+    if length > MAX_TABLE_LENGTH {
+        return Err(io::Error::other(format!("length is {length}, expected at most {MAX_TABLE_LENGTH}")));
+    }
+    let mut nodes = Column::new(T::MAX_COUNT / T::GROUP_LENGTH);
+    nodes.try_resize(length.div_ceil(T::GROUP_LENGTH))?;
+    Ok(nodes)
+}
+
+fn split_nodes<T: GroupedRecord>(nodes: &mut [Hash]) -> Vec<Mutex<Chunk<'_>>> {
+    let chunks = nodes.chunks_mut(CHUNK_LENGTH / T::GROUP_LENGTH);
+    chunks.map(|nodes| Mutex::new(Chunk { nodes, policies: Vec::new() })).collect()
+}
+
+fn list_policies(first_index: usize, bytes: &[u8]) -> Vec<(u32, u32)> {
+    let wallets = bytes.chunks_exact(size_of::<Wallet>()).map(bytemuck::pod_read_unaligned::<Wallet>);
+    (first_index as u32..)
+        .zip(wallets.map(|wallet| wallet.policy))
+        .filter(|(_, policy)| *policy != 0)
+        .collect()
+}
+
+fn hash_piece<T: GroupedRecord>(
+    chunks: &[Mutex<Chunk<'_>>],
+    table_length: usize,
+    first_index: usize,
+    bytes: &[u8],
+    list_policies: impl Fn(usize, &[u8]) -> Vec<(u32, u32)>,
+) {
+    assert!(first_index.is_multiple_of(CHUNK_LENGTH), "a piece starts at index {first_index}");
+    for (start, bytes) in
+        (first_index..).step_by(CHUNK_LENGTH).zip(bytes.chunks(CHUNK_LENGTH * size_of::<T>()))
+    {
+        let expected_length = CHUNK_LENGTH.min(table_length.saturating_sub(start));
+        assert_eq!(bytes.len(), expected_length * size_of::<T>(), "a piece ends within a chunk");
+        let mut chunk = chunks[start / CHUNK_LENGTH].lock();
+        hash_groups::<T>(bytes, chunk.nodes);
+        chunk.policies = list_policies(start, bytes);
+    }
+}
+
+/// Like [`HashedTables`], with a copy of the records, for [`Auditor::load_confirmed_state`](crate::Auditor::load_confirmed_state).
+pub struct PreloadedTables {
+    pub(crate) tables: HashedTables,
+    pub(crate) source: OwnSource,
+}
+
+impl PreloadedTables {
+    /// Like [`HashedTables::load`].
+    pub fn load<R>(
+        lengths: [usize; 2],
+        read_records: impl FnOnce([RecordSink<'_>; 2]) -> R,
+    ) -> io::Result<(Self, R)> {
+        fn store_records<T: Compactable>(column: &Mutex<CompactColumn<T>>, first_index: usize, bytes: &[u8]) {
+            let mut column = column.lock();
+            column.extend_to(first_index + bytes.len() / size_of::<T>());
+            for (index, bytes) in (first_index..).zip(bytes.chunks_exact(size_of::<T>())) {
+                column.set_record(index, &bytemuck::pod_read_unaligned(bytes));
             }
-        });
-        let overflow_records =
-            Vec::from_iter(chunks.into_iter().map(|chunk| chunk.into_inner().overflow_records));
-        overflow_records.iter().flatten().for_each(|(index, record)| records.set_record(*index, record));
-        Ok((Self { tree: TableTree::from_group_nodes::<T>(nodes, length), records }, result))
+        }
+        let (wallets, accounts) =
+            (Mutex::new(CompactColumn::create_empty()), Mutex::new(CompactColumn::create_empty()));
+        let (tables, result) = HashedTables::load(lengths, |[wallet_sink, account_sink]| {
+            read_records([
+                &|first_index, bytes| {
+                    wallet_sink(first_index, bytes);
+                    store_records(&wallets, first_index, bytes);
+                },
+                &|first_index, bytes| {
+                    account_sink(first_index, bytes);
+                    store_records(&accounts, first_index, bytes);
+                },
+            ])
+        })?;
+        Ok((Self { tables, source: OwnSource::new(wallets.into_inner(), accounts.into_inner()) }, result))
     }
 }
