@@ -346,7 +346,7 @@ fn groups_that_no_instruction_names_are_verified() {
     let pair = Pair::new(40);
     pair.source.tables[Accounts as usize].lock()[65 * 32 + 24] = 65;
     let mut draft = pair.draft_transaction(0, &[], encode_open_account(21, 0));
-    draft.writes.push((0, 21));
+    draft.writes.extend([(0, 21), (2, 0)]);
     pair.assert_mismatch(&[draft], Accounts, 65);
 }
 

@@ -1,6 +1,7 @@
-//! Measures the auditor as a validator runs it: each block starts while its parent is still hashed and checked.
+//! Measures the auditor as a validator runs it: each block starts while its parent is still hashed and checked, and
+//! reaches the base table 50 blocks later. The latency is that of a block which starts after its parent is complete.
 //!
-//! `cargo run --release -p mesa-auditor --example benchmark_pipeline WORKLOAD [OPERATIONS_PER_BLOCK]`
+//! `cargo run --release -p mesa-auditor --example benchmark_pipeline WORKLOAD [OPERATIONS_PER_BLOCK] [WALLET_COUNT]`
 //!
 //! | `WORKLOAD` | Operations |
 //! | --- | --- |
@@ -9,24 +10,26 @@
 //! | `ids` | Transfers of one wallet, each with a payment id. Its log is full, with 2^22 records |
 //! | `id-batches` | The same payments in batches of 200 |
 
-#[path = "../tests/support/mod.rs"]
+mod state;
+#[path = "../../tests/support/mod.rs"]
 mod support;
 
-use std::sync::mpsc;
+use std::collections::VecDeque;
+use std::sync::{Arc, mpsc};
 use std::time::Instant;
 
-use mesa_auditor::{Auditor, CheckedBlock, Head, LATEST_RULES_VERSION};
+use mesa_auditor::{Auditor, BlockResult, CheckedBlock, Head, LATEST_RULES_VERSION};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Zipf;
 use rustix::time::{ClockId, clock_gettime};
 use support::instructions::*;
-use support::{ZERO, build_snapshot, build_versioned_block, derive_key, encode};
+use support::{ZERO, build_versioned_block, derive_key, encode};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const WALLET_COUNT: u32 = 3_000_000;
+const UNFINALIZED_BLOCK_COUNT: usize = 50;
 const MARKET_COUNT: u32 = 1000;
 const MAKER_COUNT: u32 = 40;
 const BLOCKS_PER_ROUND: usize = 20;
@@ -36,6 +39,9 @@ const LOG_PAGE_COUNT: u32 = 1 << 18;
 
 struct Workload {
     auditor: Auditor,
+    base: Arc<state::Base>,
+    /// Oldest first.
+    unfinalized_blocks: VecDeque<BlockResult>,
     /// The key of every wallet, and a signature that is never verified.
     signer: Vec<u8>,
     nonces: Vec<u64>,
@@ -92,7 +98,7 @@ impl Workload {
     }
 
     fn draw_account(&mut self) -> u32 {
-        3 * self.rng.random_range(MAKER_COUNT..WALLET_COUNT) + 1
+        3 * self.rng.random_range(MAKER_COUNT..self.nonces.len() as u32) + 1
     }
 
     fn draw_transfer(&mut self, from: u32, id_count: usize) -> Vec<u8> {
@@ -151,7 +157,7 @@ impl Workload {
 
     /// Returns microseconds: the CPU time of decoding, and of execution the elapsed time, the CPU time of the calling
     /// thread and that of the process.
-    fn run_blocks(&mut self, blocks: &[Vec<Vec<u8>>]) -> [f64; 4] {
+    fn run_blocks(&mut self, blocks: &[Vec<Vec<u8>>], is_pipelined: bool) -> [f64; 4] {
         let (mut head, checker, mut decoding_us) = (self.auditor.get_head(), self.auditor.get_checker(), 0.0);
         let check_block = |entries: &Vec<Vec<u8>>| {
             let (header, payload) =
@@ -166,19 +172,33 @@ impl Workload {
         let blocks: Vec<CheckedBlock> = blocks.iter().map(check_block).collect();
         let (clocks, (sender, receiver)) =
             ([ClockId::ThreadCPUTime, ClockId::ProcessCPUTime], mpsc::channel());
+        let finalized_count =
+            (self.unfinalized_blocks.len() + blocks.len()).saturating_sub(UNFINALIZED_BLOCK_COUNT);
+        let finalized_blocks = Vec::from_iter(
+            self.unfinalized_blocks.drain(..finalized_count.min(self.unfinalized_blocks.len())),
+        );
+        finalized_blocks.iter().for_each(|result| self.base.apply_block(result));
+        let mut finalized_blocks = finalized_blocks.into_iter();
         let (start, start_us) = (Instant::now(), clocks.map(get_cpu_us));
         for (block, sender) in blocks.iter().zip(std::iter::repeat(sender)) {
-            self.auditor.start_block(block).unwrap().deliver_result(move |result| {
-                assert!(
-                    result.unwrap().iter_receipts().all(|receipt| receipt[32] == 0 && receipt[34] < 130),
-                    "an entry failed"
-                );
-                sender.send(()).unwrap();
-            });
-            self.auditor.finalize_block(&block.header.parent_id).unwrap();
+            self.auditor
+                .start_block(block)
+                .unwrap()
+                .deliver_result(move |result| sender.send(result.unwrap()).unwrap());
+            if !is_pipelined {
+                self.auditor.get_head();
+            }
+            finalized_blocks
+                .next()
+                .into_iter()
+                .for_each(|result| self.auditor.finalize_block(&result.block_id).unwrap());
         }
-        assert_eq!(receiver.iter().count(), blocks.len());
+        let results = Vec::from_iter(receiver);
         let (elapsed_us, end_us) = (start.elapsed().as_secs_f64() * 1e6, clocks.map(get_cpu_us));
+        assert_eq!(results.len(), blocks.len());
+        let is_applied = |receipt: &[u8]| receipt[32] == 0 && receipt[34] < 130;
+        assert!(results.iter().flat_map(BlockResult::iter_receipts).all(is_applied), "an entry failed");
+        self.unfinalized_blocks.extend(results);
         [decoding_us, elapsed_us, end_us[0] - start_us[0], end_us[1] - start_us[1]]
     }
 
@@ -197,7 +217,7 @@ impl Workload {
             };
             blocks.push((0..MARKET_COUNT).map(encode_entry).collect());
         }
-        self.run_blocks(&blocks);
+        self.run_blocks(&blocks, true);
     }
 
     fn fill_log(&mut self) {
@@ -207,11 +227,11 @@ impl Workload {
             (0..LOG_PAGE_COUNT.div_ceil(255))
                 .map(|_| self.encode_entry(0, &[(5, 0)], reservation.clone(), 0)),
         );
-        self.run_blocks(&Vec::from_iter(entries.chunks(10).map(<[_]>::to_vec)));
+        self.run_blocks(&Vec::from_iter(entries.chunks(10).map(<[_]>::to_vec)), true);
         while self.auditor.find_payment_log(0).unwrap().first_index < 1 << 20 {
             self.update_position();
             let entries = self.draw_entries("id-batches", 50_000);
-            self.run_blocks(&[entries]);
+            self.run_blocks(&[entries], true);
         }
     }
 
@@ -226,17 +246,17 @@ impl Workload {
 
 fn main() {
     let name = std::env::args().nth(1).expect("WORKLOAD is missing");
-    let operation_count = std::env::args()
-        .nth(2)
-        .map_or(4000, |text| text.parse().expect("OPERATIONS_PER_BLOCK is not a number"));
-    let mut snapshot = build_snapshot(&vec![derive_key(0); WALLET_COUNT as usize], 3, u64::MAX);
-    // With a `min_fee` of 0, the busy wallets pay no fees, and so never run out of funds.
-    snapshot[196..204].fill(0);
-    support::seal_snapshot(&mut snapshot);
+    let get_argument = |index, default| {
+        std::env::args().nth(index).map_or(default, |text| text.parse().expect("expected a number"))
+    };
+    let (operation_count, wallet_count) = (get_argument(2, 4000), get_argument(3, 3_000_000));
+    let (auditor, base) = state::load_state(wallet_count as u32, derive_key(0));
     let mut workload = Workload {
-        auditor: Auditor::load_snapshot(&std::mem::take(&mut snapshot)[..]).unwrap(),
+        auditor,
+        base,
+        unfinalized_blocks: VecDeque::new(),
         signer: encode![derive_key(0), ZERO, ZERO],
-        nonces: vec![0; WALLET_COUNT as usize],
+        nonces: vec![0; wallet_count],
         rng: StdRng::seed_from_u64(1),
         last_id: 0,
         position: Vec::new(),
@@ -246,21 +266,27 @@ fn main() {
         "ids" | "id-batches" => workload.fill_log(),
         _ => {}
     }
-    let mut run_round = |_| {
-        workload.update_position();
-        let blocks = [(); BLOCKS_PER_ROUND].map(|()| workload.draw_entries(&name, operation_count));
-        workload.run_blocks(&blocks).map(|total_us| total_us / (BLOCKS_PER_ROUND * operation_count) as f64)
+    let mut run_rounds = |is_pipelined| {
+        let run_round = |_| {
+            workload.update_position();
+            let blocks = [(); BLOCKS_PER_ROUND].map(|()| workload.draw_entries(&name, operation_count));
+            let totals_us = workload.run_blocks(&blocks, is_pipelined);
+            totals_us.map(|total_us| total_us / (BLOCKS_PER_ROUND * operation_count) as f64)
+        };
+        // The first rounds fill the books and the overlay.
+        let rounds = Vec::from_iter((0..ROUND_COUNT + 4).map(run_round)).split_off(4);
+        [0, 1, 2, 3].map(|column| {
+            let mut values = Vec::from_iter(rounds.iter().map(|round| round[column]));
+            values.sort_by(f64::total_cmp);
+            values[ROUND_COUNT / 2]
+        })
     };
-    // The first rounds fill the books.
-    let rounds = Vec::from_iter((0..ROUND_COUNT + 4).map(&mut run_round)).split_off(4);
-    let [decoding_us, elapsed_us, serial_us, total_us] = [0, 1, 2, 3].map(|column| {
-        let mut values = Vec::from_iter(rounds.iter().map(|round| round[column]));
-        values.sort_by(f64::total_cmp);
-        values[ROUND_COUNT / 2]
-    });
+    let [decoding_us, elapsed_us, serial_us, total_us] = run_rounds(true);
+    let [_, latency_us, _, unpipelined_us] = run_rounds(false);
     println!(
         "{name}, median us per operation: decoding {decoding_us:.3}, elapsed {elapsed_us:.3}, CPU of the serial thread \
-         {serial_us:.3}, of all threads {total_us:.3}; {:.0} operations/s",
-        1e6 / elapsed_us
+         {serial_us:.3}, of all threads {total_us:.3}, unpipelined {unpipelined_us:.3}; {:.0} operations/s; latency {:.0} us",
+        1e6 / elapsed_us,
+        latency_us * operation_count as f64
     );
 }
