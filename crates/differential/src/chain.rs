@@ -213,10 +213,9 @@ impl Chain {
         BlockClock { slot: self.slot, time_ms: self.time_ms }
     }
 
-    /// Loads the state into the primary's tables from the packed form, as a validator does.
+    /// Loads the state into the primary's tables.
     pub fn load_state(&self) -> mesa_ledger::State {
-        let packed = mesa_memory::PackedTables::from(self.tables.clone());
-        mesa_ledger::State::new(&packed, self.genesis.clone()).expect("the primary accepts the state")
+        mesa_ledger::State::new(&self.tables, self.genesis.clone()).expect("the primary accepts the state")
     }
 
     /// Encodes the fields of `genesis.json` that execution depends on.

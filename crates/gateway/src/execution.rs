@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use crossbeam_channel::{Receiver, bounded};
-use mesa_guard::{BaseState, Guard, GuardConfig, GuardEvent};
+use mesa_guard::{Guard, GuardEvent};
 use mesa_node::NodeSettings;
 use mesa_node::prefault::run_with_prefault;
 use mesa_node::store::load_newest_snapshot;
 use mesa_storage::{DataDirectory, PackedSnapshot, StoredSnapshot};
 use mesa_types::block::MAX_SUPPORTED_RULES_VERSION;
-use mesa_types::{Block, BlockHeader, BlockId, ExecutedBlock, GenesisValidators};
+use mesa_types::{Block, BlockHeader, BlockId, ExecutedBlock};
 
 use crate::Role;
 use crate::block_log::ConfirmedBlock;
@@ -46,43 +46,21 @@ impl Execution {
         max_height: u64,
         role: Role,
     ) -> anyhow::Result<(Self, PackedSnapshot, Option<StoredSnapshot>)> {
-        let ((execution, snapshot), stored) =
-            load_newest_snapshot(settings, directory, max_height, |snapshot, auditor, snapshot_path| {
-                let config = GuardConfig {
-                    uses_library_verifier: role == Role::Archive,
-                    strategy: settings.tuning.execution_strategy,
-                    incident_directory: settings.get_incident_directory(),
-                };
-                let base = BaseState {
-                    genesis: &GenesisValidators::new(settings.genesis),
-                    genesis_json: &serde_json::to_vec(settings.genesis)?,
-                    tables: &snapshot.tables,
-                    result: snapshot.header.get_result(),
-                    open_diff: mesa_storage::open_diff_snapshot,
-                    snapshot_path,
-                };
-                let (sender, events) = bounded(EVENT_CAPACITY);
-                let send_event = move |event| drop(sender.send(event));
-                let start_guard = || {
-                    Guard::start_with_auditor(
-                        config,
-                        directory.get_chain_id(),
-                        base,
-                        Some(auditor),
-                        send_event,
-                    )
-                };
-                let guard = match role {
-                    Role::Gateway => {
-                        run_with_prefault(&snapshot, settings.tuning.get_core_count(), start_guard)
-                    }
-                    // No payment waits for an archive.
-                    Role::Archive => start_guard(),
-                }?;
-                let (started, confirmed, halt_reason) = Default::default();
-                Ok((Self { guard: Arc::new(guard), events, started, confirmed, halt_reason }, snapshot))
-            })?;
-        Ok((execution, snapshot, stored))
+        let ((events, state), stored) = load_newest_snapshot(settings, directory, max_height, |state| {
+            let ((sender, events), account_count) = (bounded(EVENT_CAPACITY), state.count_accounts());
+            let send_event = move |event| drop(sender.send(event));
+            let start_guard = || state.start_guard(settings, role == Role::Archive, send_event);
+            let state = match role {
+                Role::Gateway => {
+                    run_with_prefault(account_count, settings.tuning.get_core_count(), start_guard)
+                }
+                // No payment waits for an archive.
+                Role::Archive => start_guard(),
+            }?;
+            Ok((events, state))
+        })?;
+        let (started, confirmed, halt_reason) = Default::default();
+        Ok((Self { guard: state.guard, events, started, confirmed, halt_reason }, state.snapshot, stored))
     }
 
     /// Returns the number of confirmed blocks that [`Self::take_finished_block`] has yet to return.

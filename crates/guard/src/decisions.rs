@@ -40,8 +40,8 @@ pub trait ExecutorPair {
     fn contains_block(&self, block_id: BlockId) -> bool;
     /// Undoes both executors' blocks after `block_id`.
     fn roll_back_to(&mut self, block_id: BlockId);
-    /// Drops the undo of `block_id` and its ancestors. Its descendants may be running.
-    fn drop_undo(&mut self, block_id: BlockId);
+    /// Drops the undo of `block_id`, which is at `height`, and of its ancestors. Its descendants may be running.
+    fn drop_undo(&mut self, block_id: BlockId, height: u64);
     /// Runs a child of the tip on both executors, from its bytes and without the scheduler.
     fn rerun_block(&mut self, block: &Block) -> Self::Outcome;
     /// Like [`Self::rerun_block`], but treats every signature as valid, as the run that gave `executed` did.
@@ -151,7 +151,7 @@ impl<E: ExecutorPair> Arbiter<E> {
     /// Finalizes a retained block on the executors' chain. Its descendants may be running.
     pub fn finalize_ancestor(&mut self, block_id: BlockId) {
         let height = self.blocks[&block_id].executed.block.get_header().height;
-        self.runner.drop_undo(block_id);
+        self.runner.drop_undo(block_id, height);
         self.blocks.retain(|_, retained| retained.executed.block.get_header().height > height);
     }
 

@@ -7,12 +7,13 @@ use crossbeam_channel::{Receiver, Select, Sender, bounded};
 use mesa_auditor::{Auditor, BlockChecker, GenesisValidators, Table};
 use mesa_executor::{ExecutionReport, Executor, MaskedStates, PreparedBlock};
 use mesa_ledger::State;
+use mesa_memory::HeightLimit;
 use mesa_types::state::{AccountProof, ProofQuery};
-use mesa_types::{Block, BlockId, ChainId, ExecutedBlock, Hash, Slot};
+use mesa_types::{Block, BlockId, BlockResult, ChainId, ExecutedBlock, Hash, Slot};
 use parking_lot::Mutex;
 
 use crate::comparison::{Audit, compare_outputs};
-use crate::interface::{AuditObserver, BaseState, ConfirmedResult, StartError};
+use crate::interface::{AuditObserver, ConfirmedResult, StartError};
 use crate::verification::{Verification, has_invalid_signature, measure_duration};
 
 /// The number of blocks that are in verification or execution at once.
@@ -148,26 +149,27 @@ pub(crate) struct Executors {
     _primary_pool: rayon::ThreadPool,
     /// A block on the executors' chain whose finalization they have yet to apply.
     finalized_id: Option<BlockId>,
+    /// `None` if the executors have their own copies of the state, or run no further block.
+    base_limit: Option<HeightLimit>,
 }
 
 impl Executors {
-    /// Loads the primary, and the auditor unless it is given, and checks each against `base.result`.
-    pub(crate) fn load(
+    /// Checks that `auditor` and `state` are both at `result`.
+    pub(crate) fn new(
         chain_id: ChainId,
-        base: &BaseState<'_>,
-        auditor: Option<Auditor>,
+        genesis_json: &[u8],
+        result: BlockResult,
+        mut auditor: Auditor,
+        state: State,
+        base_limit: Option<HeightLimit>,
     ) -> Result<Self, StartError> {
-        let load_auditor =
-            || auditor.map_or_else(|| crate::load_auditor(base.snapshot_path, base.open_diff), Ok);
-        let (auditor, state) = rayon::join(load_auditor, || State::new(base.tables, base.genesis.clone()));
-        let (mut auditor, state) = (auditor?, state?);
-        auditor.set_genesis(&GenesisValidators::parse_json(base.genesis_json)?);
+        auditor.set_genesis(&GenesisValidators::parse_json(genesis_json)?);
         let head = auditor.get_head();
         for (field, expected, actual) in [
             ("chain_id", chain_id.0, head.chain_id),
-            ("the genesis chain_id", chain_id.0, base.genesis.chain_id.0),
-            ("state_hash", base.result.state_hash.0, state.compute_hash().0),
-            ("result_hash", base.result.compute_hash().0, head.compute_result_hash()),
+            ("the genesis chain_id", chain_id.0, state.get_genesis().chain_id.0),
+            ("state_hash", result.state_hash.0, state.compute_hash().0),
+            ("result_hash", result.compute_hash().0, head.compute_result_hash()),
         ] {
             if actual != expected {
                 return Err(StartError::Mismatch { field, expected: Hash(expected), actual: Hash(actual) });
@@ -186,13 +188,14 @@ impl Executors {
         primary_pool.spawn(run_primary);
         std::thread::Builder::new().name("auditor-execute".into()).spawn(run_auditor)?;
         Ok(Self {
-            primary: Arc::new(Mutex::new(Executor::new(state, base.result))),
+            primary: Arc::new(Mutex::new(Executor::new(state, result))),
             auditor: Arc::new(Mutex::new(auditor)),
             audit_observers: Arc::new([]),
             primary_jobs,
             auditor_jobs,
             _primary_pool: primary_pool,
             finalized_id: None,
+            base_limit,
         })
     }
 
@@ -305,9 +308,17 @@ impl Executors {
         Slot(self.auditor.lock().get_head().slot)
     }
 
-    /// Finalizes `block_id` with the next block, or at [`Self::apply_finalization`]. Blocks may be running.
-    pub(crate) fn defer_finalization(&mut self, block_id: BlockId) {
+    /// Finalizes `block_id` with the next block, or at [`Self::apply_finalization`]. Blocks may be running. The base tables
+    /// may advance to its `height` at once, because both executors keep the block's changes until they have finalized it.
+    pub(crate) fn defer_finalization(&mut self, block_id: BlockId, height: u64) {
         self.finalized_id = Some(block_id);
+        self.base_limit.iter().for_each(|limit| limit.raise_limit(height));
+    }
+
+    /// Lets the base tables advance without the executors, which must run no further block. A proof is verified before it
+    /// is returned, so it can only be missing afterwards.
+    pub(crate) fn remove_base_limit(&mut self) {
+        self.base_limit = None;
     }
 
     // The auditor lacks a block of the primary's chain only after it refused one. The guard then has halted,

@@ -8,6 +8,7 @@ use std::time::Instant;
 use crossbeam_channel::{Sender, TrySendError, bounded};
 use mesa_auditor::{Auditor, BlockChecker};
 use mesa_executor::MaskedStates;
+use mesa_ledger::State;
 use mesa_types::masked_state::MaskedState;
 use mesa_types::state::{AccountProof, ProofQuery};
 use mesa_types::{Block, BlockId, ChainId, Hash, Slot};
@@ -18,7 +19,7 @@ use crate::division::{DivisionConfig, DivisionSelector};
 use crate::engine::Engine;
 use crate::executors::{Executors, MAX_BLOCKS_IN_PIPELINE};
 use crate::interface::{
-    AuditObserver, BaseState, CommandError, ConfirmedResult, GuardConfig, GuardEvent, StartError,
+    AuditObserver, BaseState, CommandError, ConfirmedResult, GuardConfig, GuardEvent, SharedState, StartError,
 };
 use crate::pipeline::{Command, Control, Pipeline, ProofRequest, SubmittedBlock};
 use crate::status::GuardStatus;
@@ -50,25 +51,39 @@ impl Guard {
         base: BaseState<'_>,
         handle_event: impl FnMut(GuardEvent) + Send + 'static,
     ) -> Result<Self, StartError> {
-        Self::start_with_auditor(config, chain_id, base, None, handle_event)
+        let (auditor, state) = rayon::join(
+            || crate::load_auditor(base.snapshot_path, base.open_diff),
+            || State::new(base.tables, base.genesis.clone()),
+        );
+        let executors = Executors::new(chain_id, base.genesis_json, base.result, auditor?, state?, None)?;
+        Self::start_threads(config, chain_id, executors, handle_event)
     }
 
-    /// Like [`Self::start`]. An `auditor` that has loaded the state already replaces the read of its file.
-    pub fn start_with_auditor(
+    /// Like [`Self::start`], on a node's base tables.
+    pub fn start_on_base(
         config: GuardConfig,
         chain_id: ChainId,
-        base: BaseState<'_>,
-        auditor: Option<Auditor>,
+        SharedState { genesis, genesis_json, tables, trees, auditor, result }: SharedState<'_>,
         handle_event: impl FnMut(GuardEvent) + Send + 'static,
     ) -> Result<Self, StartError> {
-        let executors = Executors::load(chain_id, &base, auditor)?;
+        let (state, limit) = (State::with_base(tables, trees, genesis.clone())?, tables.base.limit_height());
+        let executors = Executors::new(chain_id, genesis_json, result, auditor, state, Some(limit))?;
+        Self::start_threads(config, chain_id, executors, handle_event)
+    }
+
+    fn start_threads(
+        config: GuardConfig,
+        chain_id: ChainId,
+        executors: Executors,
+        handle_event: impl FnMut(GuardEvent) + Send + 'static,
+    ) -> Result<Self, StartError> {
         let (status, is_stopping) = (Arc::<Mutex<GuardStatus>>::default(), Arc::new(AtomicBool::new(false)));
         let checker = executors.get_checker();
         let checker = if config.uses_library_verifier { checker.with_library_verifier() } else { checker };
         let verifier = Verifier::new(chain_id, checker, status.clone());
         let (auditor, masked_states) = (executors.auditor.clone(), executors.get_masked_states());
         let mut divisions = DivisionSelector::default();
-        divisions.record_block(base.result.block_id, auditor.lock().find_governance());
+        divisions.record_block(executors.get_tip_id(), auditor.lock().find_governance());
         let engine = Engine::new(
             config.incident_directory,
             verifier.clone(),

@@ -5,6 +5,9 @@ use std::sync::Arc;
 
 use mesa_auditor::{Auditor, BlockResult as AuditResult};
 use mesa_executor::Strategy;
+use mesa_ledger::TreeLoader;
+use mesa_memory::PackedTables;
+use mesa_types::state::StateTables;
 use mesa_types::{Block, BlockId, BlockResult, ExecutedBlock, GenesisValidators, Hash};
 
 /// Runs on the auditor's thread after each block that it executes, on any fork and before the comparison. The auditor
@@ -25,7 +28,7 @@ pub struct GuardConfig {
     pub incident_directory: PathBuf,
 }
 
-/// The finalized state from which both executors start.
+/// A finalized state of which each executor makes its own copy.
 #[derive(Clone, Copy)]
 pub struct BaseState<'a> {
     /// The validators that approve the first change.
@@ -33,13 +36,30 @@ pub struct BaseState<'a> {
     /// The same as `genesis.json`, which the auditor parses by itself.
     pub genesis_json: &'a [u8],
     /// The state, which the primary executor copies.
-    pub tables: &'a dyn mesa_ledger::StateSource,
+    pub tables: &'a StateTables,
     /// The result that commits to the state.
     pub result: BlockResult,
     /// The same state as a snapshot file, which the auditor reads and verifies by itself.
     pub snapshot_path: &'a Path,
     /// Opens that file.
     pub open_diff: DiffOpener,
+}
+
+/// A finalized state whose wallets and accounts the executors read from a node's base tables. The node must apply each block
+/// that it finalizes to those, once [`mesa_memory::BaseTables::wait_for_next_height`] permits that.
+pub struct SharedState<'a> {
+    /// See [`BaseState::genesis`].
+    pub genesis: &'a GenesisValidators,
+    /// See [`BaseState::genesis_json`].
+    pub genesis_json: &'a [u8],
+    /// The state. The primary executor copies all but the base tables.
+    pub tables: &'a PackedTables,
+    /// The primary's hashes of all records of the base tables.
+    pub trees: TreeLoader,
+    /// An auditor that has loaded the same state.
+    pub auditor: Auditor,
+    /// The result that commits to the state.
+    pub result: BlockResult,
 }
 
 /// Returns the specification's encoding of the snapshot at a path, or `None` if the file itself has that.

@@ -29,8 +29,8 @@ pub use division::{DEFAULT_MIN_DIVIDED_SIGNATURES, DivisionConfig};
 pub use fault::{Fault, FaultKind, OutputFault, UnknownFault};
 pub use guard::Guard;
 pub use interface::{
-    AuditObserver, BaseState, CommandError, ConfirmedResult, DiffOpener, GuardConfig, GuardEvent, StartError,
-    load_auditor,
+    AuditObserver, BaseState, CommandError, ConfirmedResult, DiffOpener, GuardConfig, GuardEvent,
+    SharedState, StartError, load_auditor,
 };
 pub use mesa_executor::Strategy;
 pub use status::{GuardStatus, StageTimes};

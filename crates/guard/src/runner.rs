@@ -90,8 +90,8 @@ impl ExecutorPair for Runner {
         self.status.lock().rollback_count += 1;
     }
 
-    fn drop_undo(&mut self, block_id: BlockId) {
-        self.executors.defer_finalization(block_id);
+    fn drop_undo(&mut self, block_id: BlockId, height: u64) {
+        self.executors.defer_finalization(block_id, height);
     }
 
     fn rerun_block(&mut self, block: &Block) -> Outcome {
@@ -171,7 +171,10 @@ impl ExecutorPair for Runner {
     fn emit_event(&mut self, event: GuardEvent) {
         match &event {
             GuardEvent::Veto { .. } => self.status.lock().veto_count += 1,
-            GuardEvent::Halted(reason) => self.status.lock().halt_reason = Some(reason.clone()),
+            GuardEvent::Halted(reason) => {
+                self.status.lock().halt_reason = Some(reason.clone());
+                self.executors.remove_base_limit();
+            }
             _ => {}
         }
         (self.emit)(event);

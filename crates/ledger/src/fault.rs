@@ -7,6 +7,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 pub enum LedgerFault {
     /// A read of an account that the block has changed returns its value from before the block.
     StaleRead,
+    /// The overlay has released the block's accounts, although the base lacks their latest changes.
+    EarlyRelease,
     /// A credit is not stored.
     LostWrite,
     /// The account tree does not rehash the path of one changed account.

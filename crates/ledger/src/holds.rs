@@ -6,8 +6,8 @@ use mesa_types::state::{Account, Hold, HoldTerms, TableCommitment};
 use mesa_types::{AccountId, BlockClock, StateDelta, TermsHash, WalletId};
 
 use crate::expiry_queue::ExpiryQueue;
+use crate::overlay_table::OverlayTable;
 use crate::sparse_table::{RecordIndex, SparseTable};
-use crate::table::Table;
 use crate::undo::Journal;
 
 pub(crate) type HoldKey = (AccountId, AccountId, u64);
@@ -56,7 +56,7 @@ impl RecordIndex<HoldTerms> for TermsIndex {
 struct WalletCounts(BTreeMap<WalletId, u32>);
 
 impl WalletCounts {
-    fn replace_hold(&mut self, prior: &Hold, hold: &Hold, accounts: &Table<Account>) {
+    fn replace_hold(&mut self, prior: &Hold, hold: &Hold, accounts: &OverlayTable<Account>) {
         if prior.amount != 0 {
             decrement_count(&mut self.0, accounts.read(prior.get_from().0).wallet);
         }
@@ -75,7 +75,7 @@ pub(crate) struct Holds {
 pub(crate) struct HoldsUndo(Journal<Hold>, Journal<HoldTerms>);
 
 impl Holds {
-    pub(crate) fn new(holds: &[Hold], terms: &[HoldTerms], accounts: &Table<Account>) -> Self {
+    pub(crate) fn new(holds: &[Hold], terms: &[HoldTerms], accounts: &OverlayTable<Account>) -> Self {
         let mut wallet_counts = WalletCounts::default();
         holds.iter().for_each(|hold| wallet_counts.replace_hold(&Hold::default(), hold, accounts));
         Self { holds: SparseTable::new(holds), terms: SparseTable::new(terms), wallet_counts }
@@ -124,7 +124,7 @@ impl Holds {
         &mut self,
         mut hold: Hold,
         terms_hash: Option<TermsHash>,
-        accounts: &Table<Account>,
+        accounts: &OverlayTable<Account>,
     ) {
         if terms_hash.is_some() {
             hold.set_has_terms();
@@ -137,7 +137,7 @@ impl Holds {
     }
 
     /// Removes the hold at `index` with its terms.
-    pub(crate) fn remove_hold(&mut self, index: u32, accounts: &Table<Account>) {
+    pub(crate) fn remove_hold(&mut self, index: u32, accounts: &OverlayTable<Account>) {
         let prior = self.holds.remove_record(index);
         self.wallet_counts.replace_hold(&prior, &Hold::default(), accounts);
         if let Some(terms_index) = self.terms.get_index().0.get(&Some(index)) {
@@ -159,7 +159,11 @@ impl Holds {
     }
 
     /// Reverts the latest commit. `accounts` still has the accounts that its block opened.
-    pub(crate) fn roll_back(&mut self, HoldsUndo(holds, terms): &HoldsUndo, accounts: &Table<Account>) {
+    pub(crate) fn roll_back(
+        &mut self,
+        HoldsUndo(holds, terms): &HoldsUndo,
+        accounts: &OverlayTable<Account>,
+    ) {
         self.holds.roll_back(holds, |current, restored| {
             self.wallet_counts.replace_hold(current, restored, accounts)
         });

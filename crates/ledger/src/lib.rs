@@ -18,6 +18,7 @@ mod leaf_table;
 mod memory;
 mod merkle;
 mod order_queues;
+mod overlay_table;
 mod payment_index;
 mod payment_logs;
 mod policies;
@@ -29,6 +30,7 @@ mod state;
 mod table;
 mod temporary_sequences;
 mod trade_sequences;
+mod tree_loader;
 mod undo;
 mod vacancy;
 
@@ -37,7 +39,7 @@ pub use entry::{Entry, VerifiedTransaction, WriteSet};
 #[cfg(feature = "fault-injection")]
 pub use fault::LedgerFault;
 pub use memory::{prefetch_bytes, prefetch_following_bytes, prefetch_for_write};
-pub use mesa_memory::StateSource;
 pub use programs::{Charge, ExecutionOutput, check_approval, check_capacity_approval};
 pub use receipt_proof::{compute_proven_result_hash, compute_subtree_roots, select_subtrees};
 pub use state::{InvalidState, State, TableLengths};
+pub use tree_loader::TreeLoader;

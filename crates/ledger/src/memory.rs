@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytemuck::Pod;
-use mesa_memory::MappedVec;
+use mesa_memory::{MappedVec, prefetch_line};
 
 /// A buffer that threads can write through a shared reference.
 ///
@@ -26,17 +26,22 @@ impl SharedBuffer {
     }
 
     #[inline]
-    fn get_words<R>(&self, index: usize) -> &[AtomicU64] {
+    fn get_words<R>(&self, word_offset: usize) -> &[AtomicU64] {
         const { assert!(size_of::<R>().is_multiple_of(8)) };
-        &self.words[index * (size_of::<R>() / 8)..][..size_of::<R>() / 8]
+        &self.words[word_offset..][..size_of::<R>() / 8]
     }
 
     /// Reads element `index` of the buffer viewed as an array of `R`.
     #[inline]
     pub(crate) fn read<R: Pod>(&self, index: usize) -> R {
+        self.read_at(index * (size_of::<R>() / 8))
+    }
+
+    #[inline]
+    pub(crate) fn read_at<R: Pod>(&self, word_offset: usize) -> R {
         let mut value = R::zeroed();
         let targets = bytemuck::bytes_of_mut(&mut value).as_chunks_mut().0;
-        for (target, word) in targets.iter_mut().zip(self.get_words::<R>(index)) {
+        for (target, word) in targets.iter_mut().zip(self.get_words::<R>(word_offset)) {
             *target = word.load(Relaxed).to_ne_bytes();
         }
         value
@@ -45,25 +50,26 @@ impl SharedBuffer {
     /// Writes element `index` of the buffer viewed as an array of `R`.
     #[inline]
     pub(crate) fn write<R: Pod>(&self, index: usize, value: &R) {
-        for (source, word) in bytemuck::bytes_of(value).as_chunks().0.iter().zip(self.get_words::<R>(index)) {
+        self.write_at(index * (size_of::<R>() / 8), value);
+    }
+
+    #[inline]
+    pub(crate) fn write_at<R: Pod>(&self, word_offset: usize, value: &R) {
+        let sources = bytemuck::bytes_of(value).as_chunks().0;
+        for (source, word) in sources.iter().zip(self.get_words::<R>(word_offset)) {
             word.store(u64::from_ne_bytes(*source), Relaxed);
         }
+    }
+
+    /// Converts the buffer to an array of `R` in place.
+    pub(crate) fn into_elements<R: Pod>(self) -> MappedVec<R> {
+        self.words.into_elements()
     }
 
     /// Returns the address of element `index`, which may be out of range.
     #[inline]
     pub(crate) fn get_address<R>(&self, index: usize) -> *const R {
         self.words.as_ptr().cast::<R>().wrapping_add(index)
-    }
-
-    /// Starts loading element `index` into the cache. `index` may be out of range.
-    #[inline]
-    pub(crate) fn prefetch_element<R>(&self, index: usize) {
-        let address = self.get_address::<R>(index).cast::<i8>();
-        prefetch_aligned(address.cast::<R>());
-        if !size_of::<R>().is_power_of_two() && !size_of::<R>().is_multiple_of(64) {
-            prefetch_line(address.wrapping_add(size_of::<R>() - 1));
-        }
     }
 }
 
@@ -100,18 +106,10 @@ pub fn prefetch_for_write<T>(_start: *const T, _byte_count: usize) {
     #[cfg(target_arch = "x86_64")]
     for offset in (0.._byte_count).step_by(64) {
         let address = _start.addr().wrapping_add(offset);
-        // SAFETY: as in `prefetch_line`. The intrinsic emits this instruction only with an unstable target feature.
+        // SAFETY: a prefetch does not fault or change memory. The intrinsic emits this instruction only with an unstable
+        // target feature.
         unsafe {
             std::arch::asm!("prefetchw [{}]", in(reg) address, options(nomem, nostack, preserves_flags))
         };
-    }
-}
-
-#[inline]
-fn prefetch_line(_address: *const i8) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: a prefetch is a hint; it does not fault or change memory, whatever the address.
-    unsafe {
-        std::arch::x86_64::_mm_prefetch(_address, std::arch::x86_64::_MM_HINT_T0);
     }
 }

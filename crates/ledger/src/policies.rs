@@ -6,6 +6,7 @@ use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::leaf_table::LeafTable;
+use crate::overlay_table::OverlayTable;
 use crate::table::Table;
 use crate::undo::Journal;
 
@@ -23,7 +24,7 @@ pub(crate) struct Policies {
 pub(crate) struct PoliciesUndo(Journal<Policy>, Vec<WalletId>);
 
 impl Policies {
-    pub(crate) fn new(records: &[Policy], wallets: &Table<Wallet>) -> Self {
+    pub(crate) fn new(records: &[Policy], wallets: &OverlayTable<Wallet>) -> Self {
         let find_entry = |id: u32| {
             let index =
                 wallets.read(id).get_policy_index().filter(|index| (*index as usize) < records.len())?;

@@ -4,16 +4,67 @@ use mesa_memory::{MappedVec, Record};
 use mesa_types::Hash;
 use mesa_types::merkle::{ARITY, DEPTH, MerklePath, hash_node};
 use mesa_types::state::TableCommitment;
+use rayon::prelude::*;
 
 use crate::hashing::{BATCH_SIZE, NODE_BYTES, hash_batch, hash_records};
+use crate::memory::SharedBuffer;
 use crate::merkle::{MerkleTree, Window, replace_with_parents};
-use crate::table::Table;
+use crate::table::{RecordStorage, Table};
 
 /// A tree is built from this many groups at a time, which bounds the lists of indexes.
 const BUILD_STEP_GROUPS: u32 = 1 << 20;
+/// The records that one task of a build copies and hashes.
+const BUILD_TASK_RECORDS: u32 = 1 << 10;
 /// A table that is loaded with more records has a `group_depth` of 2. Its tree then takes a quarter of the memory, and
 /// a change hashes four times as many records (`journal/full-state.md`).
 const MAX_SMALL_TABLE_LENGTH: u32 = 1 << 25;
+
+/// The lowest stored level of a tree, which several threads compute from pieces of the table in any order.
+pub(crate) struct GroupRoots {
+    group_depth: usize,
+    record_count: u32,
+    roots: SharedBuffer,
+}
+
+impl GroupRoots {
+    pub(crate) fn new(record_count: u32) -> Self {
+        Self::with_depth(record_count, if record_count <= MAX_SMALL_TABLE_LENGTH { 1 } else { 2 })
+    }
+
+    fn with_depth(record_count: u32, group_depth: usize) -> Self {
+        let mut roots = SharedBuffer::new(MappedVec::new());
+        let group_count = record_count.div_ceil(count_descendants(group_depth)) as usize;
+        roots.reserve_bytes(group_count.next_multiple_of(ARITY) * size_of::<Hash>());
+        Self { group_depth, record_count, roots }
+    }
+
+    /// Hashes `records`, which start a group at `first_index`, and end one unless they end the table.
+    pub(crate) fn add_records<R: Record>(&self, first_index: u32, records: &[R]) {
+        let (group_size, end) = (count_descendants(self.group_depth), first_index + records.len() as u32);
+        assert!(
+            first_index.is_multiple_of(group_size)
+                && (end.is_multiple_of(group_size) || end == self.record_count),
+            "the records {first_index}..{end} are not whole groups of {group_size}"
+        );
+        let read_record =
+            |index: u32| records.get((index - first_index) as usize).copied().unwrap_or(R::zeroed());
+        let groups = Vec::from_iter(first_index / group_size..end.div_ceil(group_size));
+        for batch in groups.chunks(BATCH_SIZE) {
+            let roots = compute_group_roots(&read_record, self.group_depth, batch);
+            batch.iter().zip(&roots).for_each(|(group, root)| self.roots.write(*group as usize, root));
+        }
+    }
+
+    /// Hashes all of `table` on the current rayon pool.
+    fn add_table<R: Record>(self, table: &Table<R, impl RecordStorage<R>>) -> Self {
+        (0..table.len().div_ceil(BUILD_TASK_RECORDS)).into_par_iter().for_each(|task_index| {
+            let start = task_index * BUILD_TASK_RECORDS;
+            let indexes = start..table.len().min(start.saturating_add(BUILD_TASK_RECORDS));
+            self.add_records(start, &Vec::from_iter(indexes.map(|index| table.read(index))));
+        });
+        self
+    }
+}
 
 /// A **group** is the records below one node of level `group_depth`, which is the lowest stored level.
 pub(crate) struct RecordTree {
@@ -23,20 +74,21 @@ pub(crate) struct RecordTree {
     tree: MerkleTree,
 }
 
-impl RecordTree {
-    pub(crate) fn build_tree<R: Record>(table: &Table<R>) -> Self {
-        Self::build_with_depth(table, if table.len() <= MAX_SMALL_TABLE_LENGTH { 1 } else { 2 })
-    }
-
-    fn build_with_depth<R: Record>(table: &Table<R>, group_depth: usize) -> Self {
-        let mut tree =
-            Self { group_depth, group_roots: MappedVec::new(), tree: MerkleTree::new(DEPTH - group_depth) };
-        let group_count = table.len().div_ceil(count_descendants(group_depth));
+impl From<GroupRoots> for RecordTree {
+    fn from(GroupRoots { group_depth, record_count, roots }: GroupRoots) -> Self {
+        let (mut group_roots, mut tree) = (roots.into_elements(), MerkleTree::new(DEPTH - group_depth));
+        let group_count = record_count.div_ceil(count_descendants(group_depth));
         for start in (0..group_count).step_by(BUILD_STEP_GROUPS as usize) {
             let groups = Vec::from_iter(start..group_count.min(start + BUILD_STEP_GROUPS));
-            tree.update_groups(table, &groups, |part| (part.to_vec(), ()));
+            tree.update_parts(&mut group_roots, record_count, &groups, |part, _| (part.to_vec(), ()));
         }
-        tree
+        Self { group_depth, group_roots, tree }
+    }
+}
+
+impl RecordTree {
+    pub(crate) fn build_tree<R: Record>(table: &Table<R, impl RecordStorage<R>>) -> Self {
+        GroupRoots::new(table.len()).add_table(table).into()
     }
 
     pub(crate) fn get_commitment(&self) -> TableCommitment {
@@ -44,7 +96,11 @@ impl RecordTree {
     }
 
     /// Rehashes the ancestors of the sorted `changed` records. An index from the table's length on was truncated.
-    pub(crate) fn update_table<R: Record>(&mut self, table: &Table<R>, changed: &[u32]) {
+    pub(crate) fn update_table<R: Record>(
+        &mut self,
+        table: &Table<R, impl RecordStorage<R>>,
+        changed: &[u32],
+    ) {
         self.update_parts(table, changed, |part| (part.to_vec(), ()));
     }
 
@@ -52,7 +108,7 @@ impl RecordTree {
     /// rehashes the ancestors of the indexes that it returns. Returns its other results in order.
     pub(crate) fn update_parts<R: Record, T: Send>(
         &mut self,
-        table: &Table<R>,
+        table: &Table<R, impl RecordStorage<R>>,
         candidates: &[u32],
         find_changes: impl Fn(&[u32]) -> (Vec<u32>, T) + Sync,
     ) -> Vec<T> {
@@ -62,38 +118,37 @@ impl RecordTree {
             indexes
         };
         let count_below = |group: u32| candidates.partition_point(|index| index >> (2 * group_depth) < group);
-        self.update_groups(table, &list_groups(candidates.to_vec()), |part| {
+        let group_count = table.len().div_ceil(count_descendants(group_depth));
+        self.group_roots.grow_zeroed((group_count as usize).next_multiple_of(ARITY));
+        let groups = list_groups(candidates.to_vec());
+        self.tree.update_parts(&mut self.group_roots, table.len(), &groups, |part, group_roots| {
             let (changed, result) =
                 find_changes(&candidates[count_below(part[0])..count_below(part[part.len() - 1] + 1)]);
-            (list_groups(changed), result)
-        })
-    }
-
-    fn update_groups<R: Record, T: Send>(
-        &mut self,
-        table: &Table<R>,
-        groups: &[u32],
-        find_changed_groups: impl Fn(&[u32]) -> (Vec<u32>, T) + Sync,
-    ) -> Vec<T> {
-        let group_count = table.len().div_ceil(count_descendants(self.group_depth));
-        self.group_roots.grow_zeroed((group_count as usize).next_multiple_of(ARITY));
-        self.tree.update_parts(&mut self.group_roots, table.len(), groups, |part, group_roots| {
-            let (changed, result) = find_changed_groups(part);
-            write_group_roots(table, self.group_depth, &changed, group_roots);
-            (changed, result)
+            let changed_groups = list_groups(changed);
+            write_group_roots(table, group_depth, &changed_groups, group_roots);
+            (changed_groups, result)
         })
     }
 
     /// Returns the path of the existing record at `index`.
-    pub(crate) fn get_path<R: Record>(&self, table: &Table<R>, index: u32) -> MerklePath {
+    pub(crate) fn get_path<R: Record>(
+        &self,
+        table: &Table<R, impl RecordStorage<R>>,
+        index: u32,
+    ) -> MerklePath {
         MerklePath::collect_siblings(index, |level, node_index| self.get_node(table, level, node_index))
     }
 
     /// Returns a node whose parent is an ancestor of an existing record. Level 0 holds the leaves.
-    pub(crate) fn get_node<R: Record>(&self, table: &Table<R>, level: usize, index: usize) -> Hash {
+    pub(crate) fn get_node<R: Record>(
+        &self,
+        table: &Table<R, impl RecordStorage<R>>,
+        level: usize,
+        index: usize,
+    ) -> Hash {
         let read_leaves = |parent: usize| {
             let mut leaves = [[Hash::ZERO; ARITY]];
-            compute_leaves(table, &[parent as u32], &mut leaves);
+            compute_leaves(&|index| table.read(index), &[parent as u32], &mut leaves);
             leaves[0]
         };
         match level.checked_sub(self.group_depth) {
@@ -111,26 +166,49 @@ fn count_descendants(depth: usize) -> u32 {
 }
 
 fn write_group_roots<R: Record>(
-    table: &Table<R>,
+    table: &Table<R, impl RecordStorage<R>>,
     group_depth: usize,
     groups: &[u32],
     roots: &mut Window<'_>,
 ) {
-    let (mut children, mut outputs) = ([[Hash::ZERO; ARITY]; BATCH_SIZE], [Hash::ZERO; BATCH_SIZE]);
-    for batch in groups.chunks(BATCH_SIZE) {
-        batch.iter().for_each(|group| roots.prefetch_siblings(*group));
-        let children = &mut children[..batch.len()];
-        match group_depth {
-            1 => compute_leaves(table, batch, children),
-            _ => compute_leaf_parents(table, batch, children),
+    let (group_size, mut upcoming) = (count_descendants(group_depth), groups.iter());
+    let mut prefetch_batch = |roots: &Window<'_>| {
+        for group in upcoming.by_ref().take(BATCH_SIZE) {
+            table.prefetch_group(group * group_size, group_size);
+            roots.prefetch_siblings(*group);
         }
-        hash_batch::<NODE_BYTES>(bytemuck::cast_slice(children), &mut outputs);
+    };
+    prefetch_batch(roots);
+    for batch in groups.chunks(BATCH_SIZE) {
+        prefetch_batch(roots);
+        let outputs = compute_group_roots(&|index| table.read(index), group_depth, batch);
         batch.iter().zip(&outputs).for_each(|(group, root)| roots.set_node(*group, *root));
     }
 }
 
+/// Computes the roots of at most [`BATCH_SIZE`] groups.
+#[inline]
+fn compute_group_roots<R: Record>(
+    read_record: &impl Fn(u32) -> R,
+    group_depth: usize,
+    groups: &[u32],
+) -> [Hash; BATCH_SIZE] {
+    let (mut children, mut outputs) = ([[Hash::ZERO; ARITY]; BATCH_SIZE], [Hash::ZERO; BATCH_SIZE]);
+    let children = &mut children[..groups.len()];
+    match group_depth {
+        1 => compute_leaves(read_record, groups, children),
+        _ => compute_leaf_parents(read_record, groups, children),
+    }
+    hash_batch::<NODE_BYTES>(bytemuck::cast_slice(children), &mut outputs);
+    outputs
+}
+
 /// Computes the children of `grandparents`, which are nodes of level 2.
-fn compute_leaf_parents<R: Record>(table: &Table<R>, grandparents: &[u32], parents: &mut [[Hash; ARITY]]) {
+fn compute_leaf_parents<R: Record>(
+    read_record: &impl Fn(u32) -> R,
+    grandparents: &[u32],
+    parents: &mut [[Hash; ARITY]],
+) {
     let (mut leaves, mut outputs) = ([[Hash::ZERO; ARITY]; BATCH_SIZE], [Hash::ZERO; BATCH_SIZE]);
     for (batch, parents) in
         grandparents.chunks(BATCH_SIZE / ARITY).zip(parents.chunks_mut(BATCH_SIZE / ARITY))
@@ -139,7 +217,7 @@ fn compute_leaf_parents<R: Record>(table: &Table<R>, grandparents: &[u32], paren
         for (position, index) in indexes[..parent_count].iter_mut().enumerate() {
             *index = get_child_index(batch, position);
         }
-        compute_leaves(table, &indexes[..parent_count], &mut leaves[..parent_count]);
+        compute_leaves(read_record, &indexes[..parent_count], &mut leaves[..parent_count]);
         hash_batch::<NODE_BYTES>(bytemuck::cast_slice(&leaves[..parent_count]), &mut outputs);
         parents.as_flattened_mut().copy_from_slice(&outputs[..parent_count]);
     }
@@ -153,18 +231,18 @@ fn get_child_index(parents: &[u32], position: usize) -> u32 {
 
 /// Computes the children of `parents`, which are nodes of level 1. A record of 32 bytes is its own leaf.
 #[inline]
-fn compute_leaves<R: Record>(table: &Table<R>, parents: &[u32], leaves: &mut [[Hash; ARITY]]) {
+fn compute_leaves<R: Record>(read_record: &impl Fn(u32) -> R, parents: &[u32], leaves: &mut [[Hash; ARITY]]) {
     if size_of::<R>() == size_of::<Hash>() {
         for (parent, leaves) in parents.iter().zip(leaves) {
             for (index, leaf) in (parent * ARITY as u32..).zip(leaves) {
-                *leaf = bytemuck::cast(table.read(index));
+                *leaf = bytemuck::cast(read_record(index));
             }
         }
         return;
     }
     for (batch, leaves) in parents.chunks(BATCH_SIZE / ARITY).zip(leaves.chunks_mut(BATCH_SIZE / ARITY)) {
-        let read_record = |position| table.read(get_child_index(batch, position));
-        hash_records((0..ARITY * batch.len()).map(read_record), leaves.as_flattened_mut());
+        let read_child = |position| read_record(get_child_index(batch, position));
+        hash_records((0..ARITY * batch.len()).map(read_child), leaves.as_flattened_mut());
     }
 }
 
@@ -179,7 +257,9 @@ mod tests {
         for initial_length in [0, 1, 4, 15, 16, 17, 65, 70_001] {
             let mut table =
                 Table::from_records(&Vec::from_iter((1..=initial_length.into()).map(build_record)));
-            let mut trees = [1, 2].map(|group_depth| RecordTree::build_with_depth(&table, group_depth));
+            let mut trees = [1, 2].map(|group_depth| {
+                RecordTree::from(GroupRoots::with_depth(table.len(), group_depth).add_table(&table))
+            });
             let mut update_and_compare = |table: &Table<R>, changed: &[u32]| {
                 trees.iter_mut().for_each(|tree| tree.update_table(table, changed));
                 let [expected, actual] = &trees;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use mesa_memory::StateSource;
+use mesa_memory::{BaseTables, PackedTables};
 use mesa_types::catalog::{CATALOG_ACCOUNT, CatalogOpening};
 use mesa_types::masked_state::MaskedState;
 use mesa_types::merkle::compute_list_root;
@@ -28,12 +28,14 @@ use crate::fault::{FaultTrigger, LedgerFault};
 use crate::holds::{Holds, HoldsUndo};
 use crate::leaf_table::LeafTable;
 use crate::merkle::HashedTree;
+use crate::overlay_table::OverlayTable;
 use crate::payment_logs::{PaymentLogs, PaymentLogsUndo};
 use crate::policies::{Policies, PoliciesUndo};
 use crate::record_tree::RecordTree;
 use crate::table::Table;
 use crate::temporary_sequences::TemporarySequences;
 use crate::trade_sequences::TradeSequences;
+use crate::tree_loader::TreeLoader;
 use crate::undo::{Checkpoint, Journal, list_indexes};
 
 /// A commit of fewer records runs on the calling thread, which saves wake-ups and takes about 2 ms at most.
@@ -69,6 +71,8 @@ pub(crate) struct BlockCheckpoint {
 }
 
 struct BlockUndo {
+    /// The changed wallets and accounts, if the state owns its base tables.
+    base_delta: Option<Box<StateDelta>>,
     checkpoint: BlockCheckpoint,
     holds: HoldsUndo,
     policies: PoliciesUndo,
@@ -82,8 +86,8 @@ struct BlockUndo {
 /// The state after the latest block, with the undo of every block that is not finalized.
 pub struct State {
     pub(crate) global: Global,
-    pub(crate) wallets: Table<Wallet>,
-    pub(crate) accounts: Table<Account>,
+    pub(crate) wallets: OverlayTable<Wallet>,
+    pub(crate) accounts: OverlayTable<Account>,
     pub(crate) assets: Table<Asset>,
     pub(crate) policies: Policies,
     pub(crate) limits: LeafTable<Limits>,
@@ -106,18 +110,45 @@ pub struct State {
     /// Present between `begin_block` and `commit_block`.
     pub(crate) checkpoint: Option<BlockCheckpoint>,
     undo_log: VecDeque<BlockUndo>,
+    base: BaseTables,
+    owns_base: bool,
+    /// The height of the last block without an undo.
+    finalized_height: u64,
+    /// `wallets` and `accounts` retain the records of each block above this height.
+    released_height: u64,
     pub(crate) fault: FaultTrigger,
 }
 
 impl State {
-    /// Copies, indexes and hashes `source` on the global rayon pool.
-    pub fn new(source: &dyn StateSource, genesis: GenesisValidators) -> Result<Self, InvalidState> {
-        let ((wallets, accounts), tables) = (source.copy_packed_tables(), source.get_other_tables());
-        validate_references(tables, accounts.get_length())?;
-        let (wallets, accounts, assets) =
-            (Table::new(wallets), Table::new(accounts), Table::from_records(&tables.assets));
-        let (account_tree, wallet_tree) =
-            rayon::join(|| RecordTree::build_tree(&accounts), || RecordTree::build_tree(&wallets));
+    /// Copies, indexes and hashes `tables` on the global rayon pool. The state is the committer of its own base tables.
+    pub fn new(tables: &StateTables, genesis: GenesisValidators) -> Result<Self, InvalidState> {
+        let base = BaseTables::from_tables(0, tables);
+        let trees = TreeLoader::from_tables(tables);
+        Ok(Self { owns_base: true, ..Self::from_parts(base, tables, trees, genesis)? })
+    }
+
+    /// Reads the wallets and accounts from the base of `tables`, whose records `trees` has hashed, and copies the rest. The
+    /// committer must apply a block to that base only once the block will not be rolled back.
+    pub fn with_base(
+        tables: &PackedTables,
+        trees: TreeLoader,
+        genesis: GenesisValidators,
+    ) -> Result<Self, InvalidState> {
+        Self::from_parts(tables.base.clone(), &tables.others, trees, genesis)
+    }
+
+    fn from_parts(
+        base: BaseTables,
+        tables: &StateTables,
+        trees: TreeLoader,
+        genesis: GenesisValidators,
+    ) -> Result<Self, InvalidState> {
+        validate_references(tables, base.accounts.get_length())?;
+        let ((wallets, wallet_tree), (accounts, account_tree)) = rayon::join(
+            || (OverlayTable::from_base(base.wallets.clone()), RecordTree::from(trees.wallets)),
+            || (OverlayTable::from_base(base.accounts.clone()), RecordTree::from(trees.accounts)),
+        );
+        let assets = Table::from_records(&tables.assets);
         let books = (tables.markets.par_iter().enumerate())
             .map(|(index, market)| Mutex::new(Book::new(MarketId(index as u32), market)));
         let mut state = Self {
@@ -141,6 +172,10 @@ impl State {
             masked_market_tree: HashedTree::default(),
             checkpoint: None,
             undo_log: VecDeque::new(),
+            owns_base: false,
+            finalized_height: base.get_height(),
+            released_height: base.get_height(),
+            base,
             fault: FaultTrigger::default(),
         };
         state.rehash_markets(&Vec::from_iter(0..state.books.len() as u32));
@@ -296,14 +331,24 @@ impl State {
         if let Err(position) = account_indexes.binary_search(&self.global.treasury.0) {
             account_indexes.insert(position, self.global.treasury.0);
         }
-        let save_wallets = || Checkpoint::new(&self.wallets, write_set.wallets.clone(), is_parallel);
-        let save_accounts = || Checkpoint::new(&self.accounts, account_indexes, is_parallel);
+        self.wallets.begin_block();
+        self.accounts.begin_block();
+        let save_wallets = || Checkpoint::new(&mut self.wallets, write_set.wallets.clone());
+        let save_accounts = || Checkpoint::new(&mut self.accounts, account_indexes);
         let (wallets, accounts) = if is_parallel {
             rayon::join(save_wallets, save_accounts)
         } else {
-            (save_wallets(), save_accounts())
+            ({ save_wallets }(), { save_accounts }())
         };
-        let assets = Checkpoint::new(&self.assets, write_set.assets.clone(), false);
+        if self.fault.is_armed(LedgerFault::EarlyRelease) {
+            for &index in &write_set.accounts {
+                self.base
+                    .accounts
+                    .get_record(index as usize)
+                    .inspect(|account| self.accounts.write(index, account));
+            }
+        }
+        let assets = Checkpoint::new(&mut self.assets, write_set.assets.clone());
         self.checkpoint = Some(BlockCheckpoint {
             wallets,
             accounts,
@@ -379,7 +424,15 @@ impl State {
         let governance = self.get_governance().filter(|_| self.governance != checkpoint.governance).cloned();
         let scheduled_set = self
             .open_scheduled_set(checkpoint.governance.as_ref().map_or(0, |prior| prior.record.set.number));
+        let copy_changes = || {
+            Box::new(StateDelta {
+                wallets: wallets.clone(),
+                accounts: accounts.clone(),
+                ..StateDelta::default()
+            })
+        };
         self.undo_log.push_back(BlockUndo {
+            base_delta: self.owns_base.then(copy_changes),
             checkpoint,
             holds: hold_undo,
             policies: policy_undo,
@@ -433,8 +486,10 @@ impl State {
         self.trade_sequences.get_mut().roll_back(&undo.trade_sequences);
         self.holds.get_mut().roll_back(&undo.holds, &self.accounts);
         let changed = wallets.restore_records(&mut self.wallets);
+        self.wallets.release_newest_block();
         self.wallet_tree.update_table(&self.wallets, &changed);
         let changed = accounts.restore_records(&mut self.accounts);
+        self.accounts.release_newest_block();
         self.account_tree.update_table(&self.accounts, &changed);
         let changed = assets.restore_records(&mut self.assets);
         self.asset_tree.update_table(&self.assets, &changed);
@@ -444,9 +499,22 @@ impl State {
         self.rehash_markets(&changed);
     }
 
-    /// Discards the undo of the oldest block that has one, which can then not be rolled back.
+    /// Discards the undo of the oldest block that has one, which can then not be rolled back. It also releases the records
+    /// of the earlier such blocks that the committer has applied.
     pub fn discard_oldest_undo(&mut self) {
-        self.undo_log.pop_front();
+        let Some(undo) = self.undo_log.pop_front() else { return };
+        undo.base_delta.iter().for_each(|delta| self.base.apply_delta(delta));
+        self.finalized_height += 1;
+        let height = self.finalized_height.min(self.base.get_height());
+        for _ in std::mem::replace(&mut self.released_height, height)..height {
+            self.wallets.release_oldest_block();
+            self.accounts.release_oldest_block();
+        }
+    }
+
+    /// Returns the number of wallets and accounts that are not read from the base tables.
+    pub fn count_retained_records(&self) -> usize {
+        self.wallets.count_retained_records() + self.accounts.count_retained_records()
     }
 
     fn rehash_markets(&mut self, changed: &[u32]) {

@@ -1,6 +1,8 @@
-//! A dense table of fixed-size records.
+//! A table of fixed-size records.
 
-use mesa_memory::{PackedRecords, Record, WideRecords};
+use std::marker::PhantomData;
+
+use mesa_memory::{PackedRecords, Record, WideRecords, prefetch_range};
 use mesa_types::merkle::ARITY;
 use mesa_types::state::TableDelta;
 
@@ -9,30 +11,79 @@ use crate::memory::{SharedBuffer, prefetch_for_write};
 /// The most records that a tree reads to recompute one node.
 const MAX_GROUP_SIZE: usize = ARITY * ARITY;
 
-/// Records that workers read and write concurrently. Those past the length are zero, up to a multiple of
-/// [`MAX_GROUP_SIZE`].
-pub(crate) struct Table<R> {
+/// Where a table keeps its records. An index that is only prefetched may be out of range.
+pub(crate) trait RecordStorage<R>: Sync {
+    /// Makes `record_count` records readable. New ones are zero.
+    fn reserve_records(&mut self, record_count: usize);
+    /// Makes the records at `indexes` writable in the current block.
+    fn retain_records(&mut self, indexes: &[u32]);
+    fn read_record(&self, index: u32) -> R;
+    fn write_record(&self, index: u32, record: &R);
+    fn prefetch_records(&self, first_index: u32, record_count: usize);
+    fn prefetch_write(&self, index: u32);
+}
+
+/// A private copy of every record.
+pub(crate) struct DenseStorage<R> {
     /// The packed form of each record.
     buffer: SharedBuffer,
     wide: WideRecords<R>,
+}
+
+impl<R: Record> RecordStorage<R> for DenseStorage<R> {
+    fn reserve_records(&mut self, record_count: usize) {
+        self.buffer.reserve_bytes(record_count * size_of::<R::Packed>());
+    }
+
+    fn retain_records(&mut self, _indexes: &[u32]) {}
+
+    #[inline]
+    fn read_record(&self, index: u32) -> R {
+        self.wide.decode_record(index, self.buffer.read(index as usize))
+    }
+
+    #[inline]
+    fn write_record(&self, index: u32, record: &R) {
+        self.buffer
+            .write(index as usize, &self.wide.encode_record(index, record, self.buffer.read(index as usize)));
+    }
+
+    #[inline]
+    fn prefetch_records(&self, first_index: u32, record_count: usize) {
+        let address = self.buffer.get_address::<R::Packed>(first_index as usize);
+        prefetch_range(address, record_count * size_of::<R::Packed>());
+    }
+
+    #[inline]
+    fn prefetch_write(&self, index: u32) {
+        prefetch_for_write(self.buffer.get_address::<R::Packed>(index as usize), size_of::<R::Packed>());
+    }
+}
+
+/// Records that workers read and write concurrently. Those past the length are zero, up to a multiple of
+/// [`MAX_GROUP_SIZE`].
+pub(crate) struct Table<R, S = DenseStorage<R>> {
+    pub(crate) storage: S,
     length: u32,
+    record_type: PhantomData<R>,
 }
 
 impl<R: Record> Table<R> {
-    pub(crate) fn new(records: PackedRecords<R>) -> Self {
-        let length = records.get_length() as u32;
-        let mut table = Self { buffer: SharedBuffer::new(records.words), wide: records.wide, length };
+    pub(crate) fn from_records(records: &[R]) -> Self {
+        let PackedRecords { words, wide } = PackedRecords::from_records(records);
+        Self::from_storage(DenseStorage { buffer: SharedBuffer::new(words), wide }, records.len() as u32)
+    }
+}
+
+impl<R: Record, S: RecordStorage<R>> Table<R, S> {
+    pub(crate) fn from_storage(storage: S, length: u32) -> Self {
+        let mut table = Self { storage, length, record_type: PhantomData };
         table.reserve_records();
         table
     }
 
-    pub(crate) fn from_records(records: &[R]) -> Self {
-        Self::new(PackedRecords::from_records(records))
-    }
-
     fn reserve_records(&mut self) {
-        self.buffer
-            .reserve_bytes((self.length as usize).next_multiple_of(MAX_GROUP_SIZE) * size_of::<R::Packed>());
+        self.storage.reserve_records((self.length as usize).next_multiple_of(MAX_GROUP_SIZE));
     }
 
     pub(crate) fn len(&self) -> u32 {
@@ -48,33 +99,28 @@ impl<R: Record> Table<R> {
     /// Returns the record at `index`, which exists or was truncated.
     #[inline]
     pub(crate) fn read(&self, index: u32) -> R {
-        self.wide.decode_record(index, self.buffer.read(index as usize))
+        self.storage.read_record(index)
+    }
+
+    /// Makes the existing records at `indexes` writable in the current block.
+    pub(crate) fn retain_records(&mut self, indexes: &[u32]) {
+        self.storage.retain_records(indexes);
     }
 
     #[inline]
     pub(crate) fn write(&self, index: u32, record: &R) {
-        self.buffer
-            .write(index as usize, &self.wide.encode_record(index, record, self.buffer.read(index as usize)));
+        self.storage.write_record(index, record);
     }
 
+    /// Starts loading the `group_size` aligned records that include the one at `index`.
     #[inline]
-    pub(crate) fn prefetch_record(&self, index: u32) {
-        self.buffer.prefetch_element::<R::Packed>(index as usize);
-    }
-
-    /// Starts loading the record at `index` and its siblings in the Merkle tree.
-    #[inline]
-    pub(crate) fn prefetch_siblings(&self, index: u32) {
-        self.buffer.prefetch_element::<[R::Packed; ARITY]>(index as usize / ARITY);
+    pub(crate) fn prefetch_group(&self, index: u32, group_size: u32) {
+        self.storage.prefetch_records(index - index % group_size, group_size as usize);
     }
 
     #[inline]
     pub(crate) fn prefetch_write(&self, index: u32) {
-        let address = self.buffer.get_address::<R::Packed>(index as usize);
-        prefetch_for_write(address, 1);
-        if !size_of::<R::Packed>().is_power_of_two() {
-            prefetch_for_write(address.wrapping_byte_add(size_of::<R::Packed>() - 1), 1);
-        }
+        self.storage.prefetch_write(index);
     }
 
     /// Appends `record` and returns its index.
@@ -82,6 +128,7 @@ impl<R: Record> Table<R> {
         let index = self.length;
         self.length += 1;
         self.reserve_records();
+        self.retain_records(&[index]);
         self.write(index, record);
         index
     }

@@ -2,14 +2,13 @@
 
 use mesa_memory::Record;
 use mesa_types::state::TableDelta;
-use rayon::prelude::*;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
-use crate::table::Table;
+use crate::table::{RecordStorage, Table};
 
 const PREFETCH_DISTANCE: usize = 24;
-/// The least number of records that one pool task copies: about 30 us of cache misses.
-const MIN_TASK_RECORD_COUNT: usize = 512;
+/// The records that are copied while they are still in the cache.
+const COPY_PART_RECORD_COUNT: usize = 1024;
 /// A journal reserves memory for at most this many distinct indexes.
 const MAX_RESERVED_INDEXES: usize = 64;
 
@@ -25,28 +24,22 @@ pub(crate) struct Checkpoint<R> {
 }
 
 impl<R: Record> Checkpoint<R> {
-    /// Copies the existing records among the sorted `indexes`, on the current rayon pool if `is_parallel`.
-    pub(crate) fn new(table: &Table<R>, mut indexes: Vec<u32>, is_parallel: bool) -> Self {
+    /// Makes the existing records among the sorted `indexes` writable, and copies them.
+    pub(crate) fn new(table: &mut Table<R, impl RecordStorage<R>>, mut indexes: Vec<u32>) -> Self {
         indexes.truncate(indexes.partition_point(|index| *index < table.len()));
-        let read_record = |position: usize| {
-            indexes.get(position + PREFETCH_DISTANCE).inspect(|index| table.prefetch_record(**index));
-            table.read(indexes[position])
-        };
-        let priors = match is_parallel {
-            true => (0..indexes.len())
-                .into_par_iter()
-                .with_min_len(MIN_TASK_RECORD_COUNT)
-                .map(read_record)
-                .collect(),
-            false => (0..indexes.len()).map(read_record).collect(),
-        };
+        let mut priors = Vec::with_capacity(indexes.len());
+        for part in indexes.chunks(COPY_PART_RECORD_COUNT) {
+            table.retain_records(part);
+            priors.extend(part.iter().map(|index| table.read(*index)));
+        }
         Self { length: table.len(), indexes, priors }
     }
 
     /// Adds the records at `indexes` that the checkpoint does not cover yet.
-    pub(crate) fn extend(&mut self, table: &Table<R>, mut indexes: Vec<u32>) {
+    pub(crate) fn extend(&mut self, table: &mut Table<R, impl RecordStorage<R>>, mut indexes: Vec<u32>) {
         indexes.retain(|index| *index < self.length && self.get_prior(*index).is_none());
         sort_distinct(&mut indexes);
+        table.retain_records(&indexes);
         // Merges from the end, so that each record moves once.
         let mut end = self.indexes.len();
         self.indexes.resize(end + indexes.len(), 0);
@@ -69,17 +62,21 @@ impl<R: Record> Checkpoint<R> {
     }
 
     /// Returns the sorted indexes of the saved and the appended records.
-    pub(crate) fn list_candidates(&self, table: &Table<R>) -> Vec<u32> {
+    pub(crate) fn list_candidates(&self, table: &Table<R, impl RecordStorage<R>>) -> Vec<u32> {
         self.indexes.iter().copied().chain(self.length..table.len()).collect()
     }
 
     /// Returns the changed and the appended records among `part`, a slice of [`Self::list_candidates`].
-    pub(crate) fn find_changes(&self, table: &Table<R>, part: &[u32]) -> TableDelta<R> {
+    pub(crate) fn find_changes(
+        &self,
+        table: &Table<R, impl RecordStorage<R>>,
+        part: &[u32],
+    ) -> TableDelta<R> {
         let priors = &self.priors[self.indexes.partition_point(|index| Some(index) < part.first())..];
         let mut changes = Vec::with_capacity(part.len());
-        part.iter().take(PREFETCH_DISTANCE).for_each(|index| table.prefetch_siblings(*index));
+        part.iter().take(PREFETCH_DISTANCE).for_each(|index| table.prefetch_group(*index, 1));
         for (position, index) in part.iter().enumerate() {
-            part.get(position + PREFETCH_DISTANCE).inspect(|upcoming| table.prefetch_siblings(**upcoming));
+            part.get(position + PREFETCH_DISTANCE).inspect(|upcoming| table.prefetch_group(**upcoming, 1));
             let record = table.read(*index);
             if priors.get(position).is_none_or(|prior| *prior != record) {
                 changes.push((*index, record));
@@ -89,7 +86,7 @@ impl<R: Record> Checkpoint<R> {
     }
 
     /// Restores `table` and returns the sorted indexes that may have changed.
-    pub(crate) fn restore_records(self, table: &mut Table<R>) -> Vec<u32> {
+    pub(crate) fn restore_records(self, table: &mut Table<R, impl RecordStorage<R>>) -> Vec<u32> {
         self.indexes.iter().zip(&self.priors).for_each(|(index, prior)| table.write(*index, prior));
         let candidates = self.list_candidates(table);
         table.truncate(self.length);

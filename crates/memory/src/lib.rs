@@ -1,19 +1,25 @@
-//! [`MappedVec`], the storage of every table that grows with the state (`journal/table-growth.md`), and the packed form of
-//! its records.
-#![allow(unsafe_code, reason = "mremap has no safe interface")]
+//! [`MappedVec`], the storage of every table that grows with the state (`journal/table-growth.md`), the packed form of
+//! its records, and the [`BaseTables`] that a node's components share.
+#![allow(unsafe_code, reason = "mremap and prefetch have no safe interface")]
 
+mod base;
 mod packed;
 mod prefault;
+mod prefetch;
 mod region;
+mod shared_vector;
 
 use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};
 use std::sync::atomic::AtomicU64;
 
-use bytemuck::Zeroable;
+use bytemuck::{Pod, Zeroable};
 
-pub use crate::packed::{PackedRecords, PackedTables, Record, StateSource, WideRecords};
+pub use crate::base::{BaseTables, HeightLimit, PackedTables, SharedTable};
+pub use crate::packed::{PackedRecords, Record, WideRecords};
+pub use crate::prefetch::{prefetch_line, prefetch_range};
 use crate::region::{ALIGNMENT_BYTES, Region};
+pub use crate::shared_vector::SharedVector;
 
 /// A vector on huge pages whose growth takes microseconds at any length. It starts at a multiple of 128 bytes.
 pub struct MappedVec<T> {
@@ -69,6 +75,17 @@ impl MappedVec<u64> {
     pub fn into_atomic(mut self) -> MappedVec<AtomicU64> {
         let region = std::mem::replace(&mut self.region, Region::EMPTY);
         MappedVec { region, length: std::mem::take(&mut self.length), element_type: PhantomData }
+    }
+}
+
+impl MappedVec<AtomicU64> {
+    /// Converts the words to elements of type `T` in place.
+    pub fn into_elements<T: Pod>(mut self) -> MappedVec<T> {
+        const { assert!(align_of::<T>() <= ALIGNMENT_BYTES) };
+        let byte_count = std::mem::take(&mut self.length) * size_of::<u64>();
+        assert!(byte_count.is_multiple_of(size_of::<T>()), "{byte_count} bytes end inside an element");
+        let region = std::mem::replace(&mut self.region, Region::EMPTY);
+        MappedVec { region, length: byte_count / size_of::<T>(), element_type: PhantomData }
     }
 }
 

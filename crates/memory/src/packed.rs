@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::sync::OnceLock;
 
 use bytemuck::Pod;
-use mesa_types::state::{Account, Order, Seat, StateTables, Wallet};
+use mesa_types::state::{Account, Order, Seat, Wallet};
 use mesa_types::{AccountId, AssetId, PublicKey, WalletId};
 use parking_lot::RwLock;
 use rayon::prelude::*;
@@ -150,7 +150,8 @@ impl<R: Record> WideRecords<R> {
 
     #[cold]
     fn read_record(&self, index: u32) -> R {
-        self.get_shard(index).read().get(&index).copied().unwrap_or(R::zeroed())
+        // This read does not queue behind a writer that waits for a preempted reader.
+        self.get_shard(index).read_recursive().get(&index).copied().unwrap_or(R::zeroed())
     }
 
     #[cold]
@@ -204,71 +205,6 @@ impl<R: Record> PackedRecords<R> {
         });
         packed
     }
-
-    /// Returns the number of records.
-    pub fn get_length(&self) -> usize {
-        self.words.len() / Self::RECORD_WORDS
-    }
-
-    fn copy_records(&self) -> Self {
-        let (mut words, wide) = (MappedVec::<u64>::new(), WideRecords::default());
-        words.grow_zeroed(self.words.len());
-        (words.par_chunks_mut(Self::CHUNK_WORDS).zip(self.words.par_chunks(Self::CHUNK_WORDS)))
-            .for_each(|(target, source)| target.copy_from_slice(source));
-        if let Some(shards) = self.wide.0.get() {
-            wide.0.get_or_init(|| shards.iter().map(|shard| shard.read().clone().into()).collect());
-        }
-        Self { words, wide }
-    }
-}
-
-/// A whole state whose two largest tables are packed.
-pub struct PackedTables {
-    /// The wallet table.
-    pub wallets: PackedRecords<Wallet>,
-    /// The account table.
-    pub accounts: PackedRecords<Account>,
-    /// The rest of the state. It has no wallets or accounts.
-    pub others: StateTables,
-}
-
-impl From<StateTables> for PackedTables {
-    fn from(tables: StateTables) -> Self {
-        let (wallets, accounts) = tables.copy_packed_tables();
-        Self {
-            wallets,
-            accounts,
-            others: StateTables { wallets: Vec::new(), accounts: Vec::new(), ..tables },
-        }
-    }
-}
-
-/// A state that an executor can copy.
-pub trait StateSource: Sync {
-    /// Copies the wallets and the accounts on the global rayon pool.
-    fn copy_packed_tables(&self) -> (PackedRecords<Wallet>, PackedRecords<Account>);
-    /// Returns the rest of the state.
-    fn get_other_tables(&self) -> &StateTables;
-}
-
-impl StateSource for StateTables {
-    fn copy_packed_tables(&self) -> (PackedRecords<Wallet>, PackedRecords<Account>) {
-        (PackedRecords::from_records(&self.wallets), PackedRecords::from_records(&self.accounts))
-    }
-
-    fn get_other_tables(&self) -> &StateTables {
-        self
-    }
-}
-
-impl StateSource for PackedTables {
-    fn copy_packed_tables(&self) -> (PackedRecords<Wallet>, PackedRecords<Account>) {
-        (self.wallets.copy_records(), self.accounts.copy_records())
-    }
-
-    fn get_other_tables(&self) -> &StateTables {
-        &self.others
-    }
 }
 
 #[cfg(test)]
@@ -296,14 +232,5 @@ mod tests {
     #[test]
     fn every_bit_of_a_record_is_kept_and_only_wide_records_are_in_the_map() {
         assert_eq!((count_packed_bits::<Wallet>(), count_packed_bits::<Account>()), (384, 128));
-    }
-
-    #[test]
-    fn a_copy_of_several_chunks_has_the_packed_and_the_wide_records() {
-        let build_account = |index| Account { balance: index, held: index % 5 / 4, ..Account::default() };
-        let accounts = Vec::from_iter((0..2 * LOAD_CHUNK_RECORDS as u64 + 3).map(build_account));
-        let PackedRecords { words, wide } = PackedRecords::from_records(&accounts).copy_records();
-        let actual = (0..).zip(words.as_chunks().0).map(|(index, packed)| wide.decode_record(index, *packed));
-        assert!(actual.eq(accounts));
     }
 }

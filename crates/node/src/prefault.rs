@@ -1,18 +1,17 @@
 //! Maps the memory that a load will need, while the node starts.
 
-use mesa_storage::PackedSnapshot;
 use rayon::prelude::*;
 
 /// A smaller heap implies a demo, whose blocks are too small to use the verifiers' key caches.
 const MIN_KEY_CACHE_HEAP_BYTES: usize = 20 << 20;
 
-/// Calls `start_executors`, and meanwhile prefaults the heap and the key caches for a state like `snapshot`.
+/// Calls `start_executors`, and meanwhile prefaults the heap and the key caches for a state of `account_count` accounts.
 pub fn run_with_prefault<T>(
-    snapshot: &PackedSnapshot,
+    account_count: usize,
     core_count: usize,
     start_executors: impl FnOnce() -> T,
 ) -> T {
-    let heap_bytes = estimate_heap_bytes(snapshot.tables.accounts.get_length(), core_count);
+    let heap_bytes = estimate_heap_bytes(account_count, core_count);
     std::thread::scope(|scope| {
         let heap = scope.spawn(|| touch_heap(heap_bytes));
         if heap_bytes >= MIN_KEY_CACHE_HEAP_BYTES {

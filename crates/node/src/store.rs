@@ -1,22 +1,24 @@
 //! Loads a node's snapshot, and configures its chain store.
 
 mod auditor;
+mod executors;
 mod missing_state;
 
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow, ensure};
-use mesa_auditor::{Auditor, SnapshotError};
+use mesa_auditor::SnapshotError;
 use mesa_guard::Guard;
 use mesa_served_check::Mismatch;
 use mesa_storage::segments::{Manifest, StagedState, is_manifest, resolve_genesis_path};
 use mesa_storage::{
-    DataDirectory, GenesisSnapshot, HistoryStoreConfig, PackedSnapshot, SnapshotContent, SnapshotHeader,
-    StateAuditor, StorageError, StorageEvent, StoreConfig, StoreHooks, StoredSnapshot,
+    DataDirectory, GenesisSnapshot, HistoryStoreConfig, SnapshotContent, SnapshotHeader, StateAuditor,
+    StorageError, StorageEvent, StoreConfig, StoreHooks, StoredSnapshot,
 };
 use mesa_types::Slot;
 
+pub use self::executors::{GuardedState, LoadedState};
 pub use self::missing_state::download_missing_state;
 use crate::incident_log::IncidentLog;
 use crate::threads::Supervisor;
@@ -29,18 +31,17 @@ const SNAPSHOT_GROUP_SIZE: u64 = 4;
 /// A small network has smaller groups, so that under a third of it writes at any time.
 const MIN_SNAPSHOT_GROUP_COUNT: u64 = 4;
 
-/// Calls `load` with the newest undamaged snapshot, or with the genesis, and with an auditor that has loaded it and the path of
-/// its manifest.
+/// Calls `load` with the newest undamaged snapshot, or with the genesis.
 pub fn load_newest_snapshot<T>(
     settings: &NodeSettings<'_>,
     directory: &DataDirectory,
     max_height: u64,
-    load: impl Fn(PackedSnapshot, Auditor, &Path) -> anyhow::Result<T>,
+    load: impl Fn(LoadedState) -> anyhow::Result<T>,
 ) -> anyhow::Result<(T, Option<StoredSnapshot>)> {
     // The outer error may be damage. The inner one has another cause, so an older snapshot would not help.
     let load_manifest = |path: &Path| {
-        let error = match PackedSnapshot::read_with_auditor(path) {
-            Ok((snapshot, auditor)) => match load(snapshot, auditor, path) {
+        let error = match LoadedState::read(path) {
+            Ok(state) => match load(state) {
                 Ok(loaded) => return Ok(Ok(loaded)),
                 Err(error) => error,
             },

@@ -39,7 +39,7 @@ pub use clock::Clock;
 pub use endings::{AuditedStatus, Execution, Submission, VerifiedGroups, VerifiedReceipts};
 pub use feed::{Counters, Feed, Source};
 pub use postings::AuditedOwner;
-pub use record_sums::RecordSource;
+pub use record_sums::{LoadedSums, RecordSource};
 pub use reference::{AuditedSeat, MismatchHandler, Reference};
 pub use session::Connection;
 pub use verdict::{Mismatch, format_subject};

@@ -4,11 +4,13 @@
 
 use std::hash::BuildHasher;
 use std::marker::PhantomData;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytemuck::{Pod, pod_read_unaligned};
 use foldhash::quality::RandomState;
 use mesa_auditor::records::{Account, Wallet};
-use mesa_auditor::{Table, TableChanges};
+use mesa_auditor::{Auditor, Table, TableChanges};
 
 const GROUP_RECORDS: usize = 16;
 
@@ -99,25 +101,77 @@ impl<R: SummedRecord> Group<R> {
     }
 }
 
+/// The sums of a state that is being loaded. They must get the very bytes that the auditor hashes to that state's root.
+pub struct LoadedSums {
+    pub(crate) wallets: RecordSums<Wallet>,
+    pub(crate) accounts: RecordSums<Account>,
+}
+
+impl LoadedSums {
+    /// Prepares for tables of these lengths.
+    pub fn new(wallet_count: u32, account_count: u32) -> Self {
+        Self {
+            wallets: RecordSums::with_length(wallet_count),
+            accounts: RecordSums::with_length(account_count),
+        }
+    }
+
+    /// Sums the state of `auditor` on one thread.
+    pub(crate) fn from_auditor(auditor: &Auditor) -> Self {
+        Self {
+            wallets: RecordSums::new(auditor.iter_wallets()),
+            accounts: RecordSums::new(auditor.iter_accounts()),
+        }
+    }
+
+    /// Sums the encoded wallets from `first_id` on, which are whole groups of 16 unless they end the table.
+    pub fn add_wallets(&self, first_id: u32, bytes: &[u8]) {
+        self.wallets.add_records(first_id, bytes);
+    }
+
+    /// Does the same for accounts.
+    pub fn add_accounts(&self, first_id: u32, bytes: &[u8]) {
+        self.accounts.add_records(first_id, bytes);
+    }
+}
+
 /// The sums and the length of one table.
 pub(crate) struct RecordSums<R> {
     hasher: RandomState,
-    sums: Vec<u64>,
+    sums: Vec<AtomicU64>,
     length: u32,
     record_type: PhantomData<R>,
 }
 
 impl<R: SummedRecord> RecordSums<R> {
-    pub fn new(records: impl ExactSizeIterator<Item = R>) -> Self {
-        let (hasher, length) = (RandomState::default(), records.len());
+    /// Returns the sums of `length` records, none of which is added yet.
+    fn with_length(length: u32) -> Self {
+        let group_count = (length as usize).div_ceil(GROUP_RECORDS);
         // The spare capacity is never touched until the table grows, and spares the committer a copy then.
-        let mut sums = Vec::with_capacity(2 * length.div_ceil(GROUP_RECORDS));
-        sums.resize(length.div_ceil(GROUP_RECORDS), 0_u64);
-        for (id, record) in records.enumerate() {
-            let sum = &mut sums[id / GROUP_RECORDS];
-            *sum = sum.wrapping_add(record.compute_hash(&hasher, id as u32));
+        let mut sums = Vec::with_capacity(2 * group_count);
+        sums.resize_with(group_count, AtomicU64::default);
+        Self { hasher: RandomState::default(), sums, length, record_type: PhantomData }
+    }
+
+    /// Sums the encoded records from `first_id` on, which are whole groups unless they end the table.
+    fn add_records(&self, first_id: u32, bytes: &[u8]) {
+        assert!(first_id.is_multiple_of(GROUP_RECORDS as u32), "first_id {first_id} does not start a group");
+        let groups = bytes.chunks(GROUP_RECORDS * size_of::<R>());
+        for (first_id, group) in (first_id..).step_by(GROUP_RECORDS).zip(groups) {
+            let records = (first_id..).zip(group.chunks_exact(size_of::<R>()));
+            let hashes =
+                records.map(|(id, bytes)| pod_read_unaligned::<R>(bytes).compute_hash(&self.hasher, id));
+            self.sums[first_id as usize / GROUP_RECORDS].store(hashes.fold(0, u64::wrapping_add), Relaxed);
         }
-        Self { hasher, sums, length: length as u32, record_type: PhantomData }
+    }
+
+    fn new(mut records: impl ExactSizeIterator<Item = R>) -> Self {
+        let (sums, mut group) = (Self::with_length(records.len() as u32), Vec::new());
+        for first_id in (0..sums.length).step_by(GROUP_RECORDS) {
+            group.splice(.., records.by_ref().take(GROUP_RECORDS));
+            sums.add_records(first_id, bytemuck::cast_slice(&group));
+        }
+        sums
     }
 
     pub fn get_length(&self) -> u32 {
@@ -127,11 +181,11 @@ impl<R: SummedRecord> RecordSums<R> {
     pub fn apply_changes(&mut self, changes: TableChanges<'_>) {
         let old_length = self.length;
         self.length = old_length.max(changes.indexes.last().map_or(0, |id| id + 1));
-        self.sums.resize((self.length as usize).div_ceil(GROUP_RECORDS), 0);
+        self.sums.resize_with((self.length as usize).div_ceil(GROUP_RECORDS), AtomicU64::default);
         for (id, before, after) in changes.iter_records() {
             let hash_record = |bytes| pod_read_unaligned::<R>(bytes).compute_hash(&self.hasher, id);
             let old_hash = if id < old_length { hash_record(before) } else { 0 };
-            let sum = &mut self.sums[id as usize / GROUP_RECORDS];
+            let sum = self.sums[id as usize / GROUP_RECORDS].get_mut();
             *sum = sum.wrapping_sub(old_hash).wrapping_add(hash_record(after));
         }
     }
@@ -141,7 +195,7 @@ impl<R: SummedRecord> RecordSums<R> {
         let records = (group.first_id..self.length).zip(&group.records);
         let sum =
             records.map(|(id, record)| record.compute_hash(&self.hasher, id)).fold(0, u64::wrapping_add);
-        (sum == self.sums[id as usize / GROUP_RECORDS])
+        (sum == self.sums[id as usize / GROUP_RECORDS].load(Relaxed))
             .then(|| group.records[id as usize % GROUP_RECORDS].get_fields())
     }
 }

@@ -22,7 +22,7 @@ use crate::block::AuditedBlock;
 use crate::expected::encode_seat;
 use crate::messages::check_finality;
 use crate::postings::AuditedOwner;
-use crate::record_sums::{Group, RecordSource, RecordSums, SummedRecord};
+use crate::record_sums::{Group, LoadedSums, RecordSource, RecordSums, SummedRecord};
 use crate::verdict::{CheckResult, Failure, Mismatch, compare_json, ensure_correct, require_known};
 
 /// A finalized read can be checked until this many later blocks are finalized.
@@ -142,17 +142,24 @@ impl Reference {
         source: Box<dyn RecordSource>,
         handle_mismatch: MismatchHandler,
     ) -> Arc<Self> {
+        Self::with_sums(auditor, LoadedSums::from_auditor(auditor), source, handle_mismatch)
+    }
+
+    /// Like [`Self::new`], with the sums that were computed while `auditor` was loaded.
+    pub fn with_sums(
+        auditor: &Auditor,
+        LoadedSums { wallets, accounts }: LoadedSums,
+        source: Box<dyn RecordSource>,
+        handle_mismatch: MismatchHandler,
+    ) -> Arc<Self> {
+        let lengths = [Table::Wallets, Table::Accounts].map(|table| auditor.get_table_length(table));
+        assert_eq!([wallets.get_length(), accounts.get_length()], lengths, "the sums are of another state");
         let (head, hasher, mut seats) = (auditor.get_head(), RandomState::default(), HashMap::new());
         for market in 0..auditor.get_table_length(Table::Markets) {
             let bytes = auditor.get_table_bytes(Table::Seats(market));
             let records = bytes.chunks_exact(size_of::<Seat>());
             seats.extend(records.map(pod_read_unaligned).map(|seat: Seat| ((market, seat.wallet), seat)));
         }
-        let (wallets, accounts) = std::thread::scope(|scope| {
-            let wallets = scope.spawn(|| RecordSums::new(auditor.iter_wallets()));
-            let accounts = RecordSums::new(auditor.iter_accounts());
-            (wallets.join().expect("summing does not panic"), accounts)
-        });
         let bytes = auditor.get_table_bytes(Table::TradeSequences);
         let records = bytes.chunks_exact(size_of::<TradeSequence>());
         let trade_sequences =

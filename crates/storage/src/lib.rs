@@ -63,7 +63,7 @@ pub use set_proofs::{read_set_proofs, write_set_proofs};
 pub use snapshot::content::{SnapshotContent, open_diff_snapshot};
 pub use snapshot::diff::is_diff_snapshot;
 pub use snapshot::download::DownloadFile;
-pub use snapshot::file::{PackedSnapshot, Snapshot, SnapshotHeader};
+pub use snapshot::file::{PackedSnapshot, RecordObserver, Snapshot, SnapshotHeader};
 pub use snapshot::genesis::GenesisSnapshot;
 pub use snapshot::sidecar::{BlockSummary, SnapshotSidecar};
 pub use state::view::StateView;

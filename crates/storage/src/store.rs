@@ -182,8 +182,8 @@ impl ChainStore {
             directory.set_min_replay_height(lower_height.unwrap_or(0));
         }
         let changes = ChangeIndexes {
-            wallets: ChangeIndex::new(tables.wallets.get_length(), header.height),
-            accounts: ChangeIndex::new(tables.accounts.get_length(), header.height),
+            wallets: ChangeIndex::new(tables.base.wallets.get_length(), header.height),
+            accounts: ChangeIndex::new(tables.base.accounts.get_length(), header.height),
         };
         // The caller has just verified the snapshot that remains.
         if directory.is_below_reserve(config.min_free_disk_bytes, 0)? {
@@ -206,7 +206,7 @@ impl ChainStore {
             log,
             hooks,
             stop: StopSignal::default(),
-            base: BaseState::new(header.height, tables),
+            base: BaseState::new(tables),
             pins: Default::default(),
             changes,
             chain: Mutex::new(Arc::new(Chain {

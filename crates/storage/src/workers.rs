@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender};
 use parking_lot::Mutex;
@@ -23,6 +24,8 @@ use crate::{DataDirectory, LogReader, StateAuditor, StorageEvent, StoreHooks};
 const RECENT_FINALIZED_BLOCKS: u64 = 32;
 /// The log finds the proposals of this many finalized heights by id, and of all above the older snapshot.
 const INDEXED_FINALIZED_PROPOSALS: u64 = 16_384;
+/// The state thread notices a stop within this time while it waits for the executors to finalize a block.
+const STOP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// An item in the queue of a thread that consumes finalized blocks.
 pub(crate) enum Task {
@@ -111,6 +114,9 @@ impl Shared {
 
     pub fn run_state_thread(&self, queue: Receiver<Task>, mut collector: BatchCollector) {
         self.consume_queue(queue, |entry| {
+            while !self.base.wait_for_next_height(STOP_POLL_INTERVAL) {
+                self.stop.check_signal()?;
+            }
             self.pins.wait_until_unpinned_below(entry.get_position().height);
             self.base.apply_delta(&entry.executed.delta);
             collector.add_block(self, entry)

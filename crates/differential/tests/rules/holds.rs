@@ -93,7 +93,8 @@ fn min_fee_buys_32_holds_of_the_longest_lifetime_and_a_half_full_table_leaves_16
 #[test]
 fn a_packed_state_with_a_live_hold_loads() {
     let chain = mesa_differential::Chain::new(3, |tables| add_holds(tables, 1, Slot(100)));
-    let packed = mesa_memory::PackedTables::from(chain.tables);
-    let state = mesa_ledger::State::new(&packed, chain.genesis).unwrap();
+    let trees = mesa_ledger::TreeLoader::from_tables(&chain.tables);
+    let packed = mesa_memory::PackedTables::new(0, chain.tables);
+    let state = mesa_ledger::State::with_base(&packed, trees, chain.genesis).unwrap();
     assert_eq!(state.compute_hash(), chain.result.state_hash);
 }

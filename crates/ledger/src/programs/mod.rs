@@ -164,7 +164,7 @@ impl State {
         let written =
             expired.iter().map(|(_, hold)| hold.get_from()).chain(treasury).map(|id| id.0).collect();
         let checkpoint = self.checkpoint.as_mut().expect("finish_block follows begin_block");
-        checkpoint.accounts.extend(&self.accounts, written);
+        checkpoint.accounts.extend(&mut self.accounts, written);
 
         if let Some(treasury) = treasury {
             output.events.push(self.credit_account(treasury, output.fee_total));

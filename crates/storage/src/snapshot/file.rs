@@ -8,7 +8,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytemuck::Pod;
 use mesa_auditor::{Auditor, PreloadedTables, RecordSink, SnapshotError};
-use mesa_memory::{PackedRecords, PackedTables, Record};
+use mesa_memory::{BaseTables, PackedRecords, PackedTables, Record};
 use mesa_types::state::{Account, Global, Market, MarketTables, Order, Seat, StateTables, Wallet};
 use mesa_types::tables::{MAX_SNAPSHOT_VERSION, SnapshotSection, iter_snapshot_sections};
 use mesa_types::{BlockId, BlockResult, ChainId, Genesis, Governance, Hash, Slot, TableId};
@@ -120,23 +120,44 @@ pub struct PackedSnapshot {
     pub tables: PackedTables,
 }
 
+/// Receives the same pieces of the wallets and accounts as the auditor, in any order and on any thread. A piece starts at a
+/// multiple of 4,096 records, and ends at one or at the table's end.
+pub trait RecordObserver: Sync {
+    /// Prepares for tables of these lengths.
+    fn new(wallet_count: u32, account_count: u32) -> Self;
+    /// Takes the wallets from `first_index` on.
+    fn observe_wallets(&self, first_index: u32, wallets: &[Wallet]);
+    /// Takes the accounts from `first_index` on.
+    fn observe_accounts(&self, first_index: u32, accounts: &[Account]);
+}
+
 impl PackedSnapshot {
     /// Like [`Snapshot::read`]. It packs the records as it reads them, on the global rayon pool.
     pub fn read(path: &Path) -> Result<Self> {
-        Self::read_observed(SnapshotReader::open(path)?, [&|_, _| (), &|_, _| ()])
+        Self::read_observed(SnapshotReader::open(path)?, |_, _| (), |_, _| ())
     }
 
-    /// Like [`Self::read`] for a confirmed state or a genesis, which it also loads into an auditor. The thread that reads a
-    /// piece of the wallets or the accounts passes it on to be hashed, so hashing overlaps the disk's work. Records that do not
-    /// hash to `state_hash` are [`StorageError::Inconsistent`].
-    pub fn read_with_auditor(path: &Path) -> Result<(Self, Auditor)> {
+    /// Like [`Self::read`] for a confirmed state or a genesis, which it also loads into an auditor and an observer. The thread
+    /// that reads a piece of the wallets or the accounts passes it on to be hashed, so hashing overlaps the disk's work. Records
+    /// that do not hash to `state_hash` are [`StorageError::Inconsistent`].
+    pub fn read_with_auditor<O: RecordObserver>(path: &Path) -> Result<(Self, Auditor, O)> {
         let mut reader = SnapshotReader::open(path)?;
         let (content, prefix) =
             (reader.file.clone(), reader.read_records::<u8>(FIRST_TABLE_OFFSET as usize)?);
         let lengths = [reader.skip_table(size_of::<Wallet>())?, reader.skip_table(size_of::<Account>())?];
         let later_offset = reader.advance_offset(0)?;
-        let read_records =
-            |sinks: [RecordSink<'_>; 2]| Self::read_observed(SnapshotReader { offset: 0, ..reader }, sinks);
+        let observer = O::new(lengths[0], lengths[1]);
+        let read_records = |[wallet_sink, account_sink]: [RecordSink<'_>; 2]| {
+            let observe_wallets = |first_index, wallets: &[Wallet]| {
+                wallet_sink(first_index, bytemuck::cast_slice(wallets));
+                observer.observe_wallets(first_index as u32, wallets);
+            };
+            let observe_accounts = |first_index, accounts: &[Account]| {
+                account_sink(first_index, bytemuck::cast_slice(accounts));
+                observer.observe_accounts(first_index as u32, accounts);
+            };
+            Self::read_observed(SnapshotReader { offset: 0, ..reader }, observe_wallets, observe_accounts)
+        };
         let (tables, snapshot) = PreloadedTables::load(lengths.map(|length| length as usize), read_records)
             .add_context("load", path)?;
         let snapshot = snapshot?;
@@ -144,7 +165,7 @@ impl PackedSnapshot {
             prefix.as_slice().chain(SnapshotContent::read_from(content, later_offset)),
             tables,
         ) {
-            Ok(auditor) => Ok((snapshot, auditor)),
+            Ok(auditor) => Ok((snapshot, auditor, observer)),
             Err(SnapshotError::Io(error)) => Err(StorageError::from_read_error(path, error)),
             Err(error) => Err(StorageError::Inconsistent {
                 reason: format!("the auditor refuses {}: {error}", path.display()),
@@ -154,20 +175,22 @@ impl PackedSnapshot {
 
     fn read_observed(
         mut reader: SnapshotReader,
-        [wallet_sink, account_sink]: [RecordSink<'_>; 2],
+        observe_wallets: impl Fn(usize, &[Wallet]) + Sync,
+        observe_accounts: impl Fn(usize, &[Account]) + Sync,
     ) -> Result<Self> {
         let (header, global) = (reader.read_header()?, reader.read_records::<Global>(1)?[0]);
         let (wallets, accounts) =
-            (reader.read_packed_table(wallet_sink)?, reader.read_packed_table(account_sink)?);
+            (reader.read_packed_table(observe_wallets)?, reader.read_packed_table(observe_accounts)?);
         let path = reader.file.path.clone();
         let others = StateTables { global, ..Snapshot::read_later_tables(reader, &path)? };
-        Ok(Self { header, tables: PackedTables { wallets, accounts, others } })
+        let base = BaseTables::new(header.height, wallets.into(), accounts.into());
+        Ok(Self { header, tables: PackedTables { base, others } })
     }
 }
 
 impl From<Snapshot> for PackedSnapshot {
     fn from(Snapshot { header, tables }: Snapshot) -> Self {
-        Self { header, tables: tables.into() }
+        Self { header, tables: PackedTables::new(header.height, tables) }
     }
 }
 
@@ -320,13 +343,16 @@ impl SnapshotReader {
         self.read_records(record_count as usize)
     }
 
-    fn read_packed_table<R: Record>(&mut self, sink: RecordSink<'_>) -> Result<PackedRecords<R>> {
+    fn read_packed_table<R: Record>(
+        &mut self,
+        observe_records: impl Fn(usize, &[R]) + Sync,
+    ) -> Result<PackedRecords<R>> {
         let record_count = self.read_records::<u32>(1)?[0] as usize;
         let start = self.advance_offset(record_count * size_of::<R>())?;
         PackedRecords::load(record_count, |first_index, records| {
             let bytes = bytemuck::cast_slice_mut(records);
             self.file.read_into(bytes, start + (first_index * size_of::<R>()) as u64)?;
-            sink(first_index, bytes);
+            observe_records(first_index, records);
             Ok(())
         })
     }

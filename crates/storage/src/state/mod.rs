@@ -1,10 +1,9 @@
-//! The read-only copy of the state, which follows the finalized chain.
+//! The base state, which follows the finalized chain.
 
 pub(crate) mod change_index;
 mod index_reads;
 mod indexes;
 pub(crate) mod pins;
-mod shared_vector;
 pub(crate) mod table;
 mod table_index;
 pub(crate) mod view;
@@ -12,14 +11,13 @@ pub(crate) mod view;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use mesa_memory::PackedTables;
+use mesa_memory::{BaseTables, PackedTables, SharedVector};
 use mesa_types::state::{Global, Market, Order, Seat};
 use mesa_types::{Governance, MarketId, StateDelta, WalletId};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 
 use self::indexes::{ClientOrderIndex, HoldIndex, OrderIndex, SeatIndex};
-use self::shared_vector::SharedVector;
 use self::table::Table;
 use self::table_index::TableIndex;
 
@@ -49,21 +47,19 @@ macro_rules! define_global_tables {
     ($wallets:tt $accounts:tt $(($variant:ident, $field:ident, $record:ty, $snapshot_version:literal))*) => {
         /// One table for each [`TableId`].
         pub(crate) struct GlobalTables {
-            pub wallets: Table<mesa_types::state::Wallet>,
-            pub accounts: Table<mesa_types::state::Account>,
+            /// The wallets and the accounts, which both executors read too.
+            pub shared: BaseTables,
             $(pub $field: Table<$record>,)*
         }
 
         impl GlobalTables {
             /// Returns the tables, and the state that they were copied from.
-            fn new(PackedTables { wallets, accounts, others }: PackedTables) -> (Self, mesa_types::state::StateTables) {
-                let (wallets, accounts) = (Table::from_packed(wallets), Table::from_packed(accounts));
-                (Self { wallets, accounts, $($field: Table::new(&others.$field),)* }, others)
+            fn new(PackedTables { base, others }: PackedTables) -> (Self, mesa_types::state::StateTables) {
+                (Self { shared: base, $($field: Table::new(&others.$field),)* }, others)
             }
 
             fn apply_delta(&self, delta: &StateDelta) {
-                self.wallets.apply_delta(&delta.wallets);
-                self.accounts.apply_delta(&delta.accounts);
+                self.shared.apply_delta(delta);
                 $(self.$field.apply_delta(&delta.$field);)*
             }
         }
@@ -71,6 +67,14 @@ macro_rules! define_global_tables {
 }
 
 mesa_types::list_global_tables!(define_global_tables);
+
+impl std::ops::Deref for GlobalTables {
+    type Target = BaseTables;
+
+    fn deref(&self) -> &BaseTables {
+        &self.shared
+    }
+}
 
 /// The state after a finalized block. One thread advances it in place while views read it. That is consistent because
 /// it never passes an open view, and a view takes each record that changed since it was opened from a block's delta.
@@ -96,7 +100,8 @@ impl std::ops::Deref for BaseState {
 }
 
 impl BaseState {
-    pub fn new(height: u64, packed: PackedTables) -> Self {
+    pub fn new(packed: PackedTables) -> Self {
+        let height = packed.base.get_height();
         let (global_tables, tables) = GlobalTables::new(packed);
         let markets = SharedVector::new(&Vec::from_iter(tables.markets.iter().map(|tables| tables.market)));
         let books = tables.markets.into_iter().map(|tables| Book::new(height, tables.seats, tables.orders));

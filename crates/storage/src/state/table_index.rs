@@ -4,10 +4,10 @@
 //! a reader pays once for each record that changed since the preceding read (`journal/table-growth.md`).
 
 use mesa_memory::Record;
+use mesa_memory::SharedVector;
 use mesa_types::state::TableDelta;
 use parking_lot::{Mutex, MutexGuard};
 
-use super::shared_vector::SharedVector;
 use super::table::Table;
 use crate::ReadLevel;
 

@@ -40,13 +40,8 @@ fn a_table_that_is_read_in_parallel_round_trips() {
         (0..100_000).map(|balance| Account { balance, held: balance % 2, ..Account::default() }).collect();
     let path = directory.path().join("state.snapshot");
     snapshot.write(&path).unwrap();
-    let accounts = PackedSnapshot::read(&path).unwrap().tables.accounts;
-    let packed = (0..).zip(accounts.words.as_chunks().0);
-    assert!(
-        packed
-            .map(|(index, packed)| accounts.wide.decode_record(index, *packed))
-            .eq(snapshot.tables.accounts)
-    );
+    let accounts = PackedSnapshot::read(&path).unwrap().tables.base.accounts;
+    assert!((0..).map_while(|index| accounts.get_record(index)).eq(snapshot.tables.accounts));
 }
 
 #[test]

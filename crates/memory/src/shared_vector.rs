@@ -5,7 +5,8 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use bytemuck::Pod;
-use mesa_memory::MappedVec;
+
+use crate::{MappedVec, prefetch_range};
 
 const FIRST_SEGMENT_RECORDS: usize = 1 << 10;
 /// Together the segments hold more than 2^32 records.
@@ -15,7 +16,7 @@ const SEGMENT_COUNT: usize = 23;
 /// size, whose pages take memory only once they are written.
 ///
 /// A record is not read or written atomically, so a reader must avoid the records that the writer is changing.
-pub(crate) struct SharedVector<R> {
+pub struct SharedVector<R> {
     initial_words: MappedVec<AtomicU64>,
     segments: [OnceLock<MappedVec<AtomicU64>>; SEGMENT_COUNT],
     length: AtomicUsize,
@@ -25,6 +26,7 @@ pub(crate) struct SharedVector<R> {
 impl<R: Pod> SharedVector<R> {
     const RECORD_WORDS: usize = size_of::<R>() / 8;
 
+    /// Copies `records`.
     pub fn new(records: &[R]) -> Self {
         Self::from_words(MappedVec::from_slice(bytemuck::cast_slice(records)))
     }
@@ -40,6 +42,8 @@ impl<R: Pod> SharedVector<R> {
         }
     }
 
+    /// Returns the number of records.
+    #[inline]
     pub fn get_length(&self) -> usize {
         self.length.load(Ordering::Acquire)
     }
@@ -63,6 +67,15 @@ impl<R: Pod> SharedVector<R> {
         &words[offset * Self::RECORD_WORDS..][..Self::RECORD_WORDS]
     }
 
+    /// Starts loading `record_count` records from `first_index` on, which may be out of range.
+    #[inline]
+    pub fn prefetch_records(&self, first_index: usize, record_count: usize) {
+        if first_index < self.get_length() {
+            prefetch_range(self.get_words(first_index).as_ptr(), record_count * size_of::<R>());
+        }
+    }
+
+    /// Returns the record at `index` if it exists.
     #[inline]
     pub fn get_record(&self, index: usize) -> Option<R> {
         (index < self.get_length()).then(|| {
