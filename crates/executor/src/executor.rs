@@ -160,6 +160,7 @@ impl Executor {
         let mut output = ExecutionOutput::with_capacity(prepared.block.get_entry_count());
         for group in prepared.batches.iter().flat_map(|entries| entries.chunks(PREFETCH_GROUP_LENGTH)) {
             group.iter().for_each(|entry| self.state.prefetch_entry(entry));
+            self.state.prefetch_books(group.iter());
             for entry in group {
                 prefetch_following_bytes(entry);
                 if output.cost < cost_limit {

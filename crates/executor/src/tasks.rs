@@ -116,6 +116,7 @@ pub(crate) fn run_phases(
                 worker.get_or_insert_with(|| Worker::with_capacity(task.len().max(entries.len() / 2)));
             worker.run_task(task, entries, &budget, |indexes, group, output| {
                 group.iter().for_each(|entry| state.prefetch_entry(entry));
+                state.prefetch_books(group.iter().copied());
                 for (index, entry) in indexes.iter().zip(group) {
                     match get_charge(index) {
                         Some(charge) => state.execute_charged(header, entry, charge, output),
@@ -134,6 +135,7 @@ pub(crate) fn run_phases(
     let (mut workers, mut worker) = (workers.into_inner(), Worker::with_capacity(exclusive_task.len()));
     worker.run_task(exclusive_task, entries, &budget, |indexes, group, output| {
         group.iter().for_each(|entry| state.prefetch_entry(entry));
+        state.prefetch_books(group.iter().copied());
         for (index, entry) in indexes.iter().zip(group) {
             match get_charge(index) {
                 Some(charge) => state.execute_charged(header, entry, charge, output),

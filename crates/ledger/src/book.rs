@@ -2,6 +2,8 @@
 //!
 //! Every operation, its hashing and its undo cost time proportional to the records that it changes.
 
+pub(crate) mod prefetch;
+
 use std::collections::BTreeMap;
 
 use mesa_memory::MappedVec;

@@ -6,6 +6,7 @@ use rayon::prelude::*;
 
 use crate::book::{Book, BookUndo};
 use crate::book_tree::ForestUpdate;
+use crate::memory::prefetch_for_write;
 
 /// Books are hashed together until they have this many writes. Their nodes then still fit in the L2 cache.
 const GROUP_WRITE_COUNT: usize = 1024;
@@ -26,6 +27,9 @@ pub(crate) fn commit_books(
         books.split_off_mut(..=last_position.or(books.len().checked_sub(1))?)
     });
     let commit_group = |group: &mut [&mut Book]| {
+        group.iter().for_each(|book| prefetch_for_write::<Book>(&**book, size_of::<Book>() + 64));
+        group.iter().for_each(|book| book.prefetch_journals());
+        group.iter().for_each(|book| book.prefetch_written());
         let mut update = ForestUpdate::default();
         let changes = Vec::from_iter(group.iter_mut().filter_map(|book| {
             let is_new = book.id.to_index() >= prior_market_count;

@@ -30,6 +30,12 @@ impl BookTree {
         self.commitment
     }
 
+    /// Starts loading the addresses of the levels.
+    #[inline]
+    pub(crate) fn prefetch_levels(&self) {
+        self.levels.iter().for_each(|groups| prefetch_aligned(groups));
+    }
+
     /// Makes room for `leaf_count` leaves, and returns whether that added a level.
     fn reserve_leaves(&mut self, leaf_count: usize) -> bool {
         if leaf_count <= self.levels.first().map_or(0, |leaves| leaves.len() * ARITY) {

@@ -9,6 +9,9 @@ use mesa_memory::MappedVec;
 use mesa_types::Side;
 use mesa_types::state::Order;
 
+use crate::book::prefetch::prefetch_first_node;
+use crate::memory::prefetch_for_write;
+
 /// The end of a list.
 const NONE: u32 = u32::MAX;
 const PREVIOUS: usize = 0;
@@ -33,6 +36,16 @@ pub(crate) struct OrderQueues {
 impl OrderQueues {
     pub(crate) fn count_orders(&self, side: Side) -> usize {
         self.order_counts[side as usize]
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_levels(&self) {
+        self.levels.iter().for_each(prefetch_first_node);
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_links(&self, index: u32) {
+        prefetch_for_write(self.links.as_ptr().wrapping_add(index as usize), 1);
     }
 
     /// Iterates over the order indexes of `side`, the best first.

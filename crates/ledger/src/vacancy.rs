@@ -2,6 +2,8 @@
 
 use mesa_memory::MappedVec;
 
+use crate::memory::prefetch_for_write;
+
 /// A three-level bitmap with constant-time updates and a fast minimum.
 #[derive(Default)]
 pub(crate) struct VacancySet {
@@ -15,6 +17,11 @@ impl VacancySet {
         for words in &mut self.levels {
             (index, value) = (index / 64, set_bit(words, index, value) != 0);
         }
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_first_words(&self) {
+        self.levels.iter().for_each(|words| prefetch_for_write(words.as_ptr(), 1));
     }
 
     pub(crate) fn find_lowest(&self) -> Option<u32> {
