@@ -226,7 +226,7 @@ define_read_methods! {
     "getHold": GetHold {
         /// The account that placed the hold.
         pub from: AccountId,
-        /// The nonce of the transaction that placed it.
+        /// The nonce of the transaction that placed it, or 2^51 plus the log index of its payment id.
         pub hold_id: u64,
     } -> HoldState;
 
@@ -254,7 +254,7 @@ define_read_methods! {
         pub id: TransactionId,
     } -> Option<TransactionRecord>;
 
-    /// Returns the transaction that consumed a nonce, or null.
+    /// Returns the transaction that consumed a wallet nonce or a trade nonce, or null.
     "getTransactionByNonce": GetTransactionByNonce {
         /// The sender.
         pub wallet: WalletId,
@@ -384,47 +384,40 @@ define_read_methods! {
 
     /// Returns the current validator set with its approvals, and the scheduled one.
     "getValidators": GetValidators {} -> crate::Validators;
+
+    /// Returns the header of a wallet's payment log, or null if the wallet has never reserved one.
+    "getPaymentLog": GetPaymentLog {
+        /// The paying wallet.
+        pub wallet: WalletId,
+    } -> Option<crate::PaymentLogInfo>;
+
+    /// Returns consecutive records of a payment log, evicted ones included. The list may end early, but is empty only
+    /// at the log's end or with a `limit` of 0.
+    "getPaymentRecords": GetPaymentRecords {
+        /// The paying wallet.
+        pub wallet: WalletId,
+        /// The index of the first record. It is at most the log's length.
+        pub first_index: u64,
+        /// The maximum number of records. The default and the maximum are 16,384.
+        pub limit: Option<u32>,
+    } -> crate::PaymentRecords;
+
+    /// Returns the outcome of each payment id. The list may end early, but has at least one item.
+    "getPayments": GetPayments {
+        /// The paying wallet.
+        pub wallet: WalletId,
+        /// Up to 4,096 ids.
+        pub payment_ids: Vec<mesa_types::PaymentId>,
+    } -> Vec<crate::PaymentInfo>;
+
+    /// Returns the next nonce of a temporary sequence, or null before its first transaction and after its removal.
+    "getTemporaryNonce": GetTemporaryNonce {
+        /// The sender.
+        pub wallet: WalletId,
+        /// The sequence's name.
+        pub sequence: mesa_types::temporary_sequence::SequenceName,
+    } -> Option<u64>;
+
+    /// Returns the capacities of the state, and the price of a payment log's pages.
+    "getLimits": GetLimits {} -> crate::LimitsInfo;
 }
-
-#[expect(dead_code, reason = "no node serves these methods yet")]
-mod payment_methods {
-    use super::*;
-    define_read_methods! {
-        /// Returns the header of a wallet's payment log, or null if the wallet has never reserved one.
-        "getPaymentLog": GetPaymentLog {
-            /// The paying wallet.
-            pub wallet: WalletId,
-        } -> Option<crate::PaymentLogInfo>;
-
-        /// Returns consecutive records of a payment log, evicted ones included. The list may end early, but is empty only
-        /// at the log's end or with a `limit` of 0.
-        "getPaymentRecords": GetPaymentRecords {
-            /// The paying wallet.
-            pub wallet: WalletId,
-            /// The index of the first record. It is at most the log's length.
-            pub first_index: u64,
-            /// The maximum number of records. The default and the maximum are 16,384.
-            pub limit: Option<u32>,
-        } -> crate::PaymentRecords;
-
-        /// Returns the outcome of each payment id. The list may end early, but has at least one item.
-        "getPayments": GetPayments {
-            /// The paying wallet.
-            pub wallet: WalletId,
-            /// Up to 4,096 ids.
-            pub payment_ids: Vec<mesa_types::PaymentId>,
-        } -> Vec<crate::PaymentInfo>;
-
-        /// Returns the next nonce of a temporary sequence, or null before its first transaction and after its removal.
-        "getTemporaryNonce": GetTemporaryNonce {
-            /// The sender.
-            pub wallet: WalletId,
-            /// The sequence's name.
-            pub sequence: mesa_types::temporary_sequence::SequenceName,
-        } -> Option<u64>;
-
-        /// Returns the capacities of the state, and the price of a payment log's pages.
-        "getLimits": GetLimits {} -> crate::LimitsInfo;
-    }
-}
-pub use payment_methods::*;

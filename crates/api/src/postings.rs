@@ -46,6 +46,9 @@ define_objects! {
         pub counterparty: Option<WalletId>,
         /// The payment reference. Bytes that are not UTF-8 become U+FFFD.
         pub reference: String,
+        /// The payment id of a debit or a credit, which belongs to the transaction's sender.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub payment_id: Option<mesa_types::PaymentId>,
     }
 
     /// The accounts whose postings are selected. Without a field, it selects all.

@@ -59,7 +59,14 @@ define_objects! {
         /// Present if the wallet has guardians.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub policy: Option<PolicyInfo>,
-        /// Whether a private node has replaced the nonces, `isTradeKeyGranted` and `policy` with those of a new wallet.
+        /// Whether another wallet's payment needs its acceptance. Every reader sees it.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub requires_acceptance: bool,
+        /// Whether it may open wallets and accounts while the operator restricts that.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub is_registrar: bool,
+        /// Whether a private node has replaced the nonces, `isTradeKeyGranted`, `policy` and `isRegistrar` with those of a
+        /// new wallet.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         pub is_hidden: bool,
     }
@@ -169,6 +176,9 @@ define_objects! {
         /// The block time from which a timed hold cannot be captured.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub deadline_ms: Option<u64>,
+        /// If the hold awaits acceptance: the value that `accept_hold` and `reject_hold` must repeat.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub terms_hash: Option<mesa_types::TermsHash>,
     }
 
     /// Part of a list.
@@ -298,12 +308,24 @@ impl SeatInfo {
     }
 }
 
-impl From<&Hold> for HoldInfo {
-    fn from(record: &Hold) -> Self {
+impl HoldInfo {
+    /// Builds a hold that does not await acceptance.
+    pub fn new(from: AccountId, to: AccountId, hold_id: u64, amount: u64, expiry: Expiry) -> Self {
         const MAX_EXACT_JSON_SLOT: Slot = Slot((1 << 53) - 1);
-        let (Hold { hold_id, amount, .. }, expiry) = (*record, record.get_expiry());
         let (expiry_slot, deadline_ms) =
             (expiry.get_slot().unwrap_or(MAX_EXACT_JSON_SLOT), expiry.get_deadline_ms());
-        Self { from: record.get_from(), to: record.get_to(), hold_id, amount, expiry_slot, deadline_ms }
+        Self { from, to, hold_id, amount, expiry_slot, deadline_ms, terms_hash: None }
+    }
+
+    /// Returns the deadline of a timed hold, and otherwise the expiry slot.
+    pub fn get_expiry(&self) -> Expiry {
+        self.deadline_ms.map_or(Expiry::Slot(self.expiry_slot), Expiry::Deadline)
+    }
+}
+
+/// The record does not have the terms hash.
+impl From<&Hold> for HoldInfo {
+    fn from(record: &Hold) -> Self {
+        Self::new(record.get_from(), record.get_to(), record.hold_id, record.amount, record.get_expiry())
     }
 }

@@ -21,7 +21,7 @@ use crate::responder::{Reply, Responder};
 use crate::state::{self, StateRead, read_state};
 use crate::submission::SubmissionCall;
 use crate::subscription::check_cursor;
-use crate::{lookups, proofs, signed_height, signed_response, submission};
+use crate::{lookups, payment_logs, payments, proofs, signed_height, signed_response, submission};
 
 /// A read with longer parameters, such as a list of over 50 ids, is parsed and answered on a read thread.
 const MAX_INLINE_PARAMS_BYTES: usize = 512;
@@ -353,6 +353,23 @@ impl Route<'_> {
                 let client = client.clone();
                 self.read_by_nonce(move |backend, method, commitment| {
                     lookups::read_hold(backend, &client, method, commitment)
+                })
+                .await
+            }
+            GetLimits::NAME => self.read_on_thread::<GetLimits>(read_state).await,
+            GetTemporaryNonce::NAME => self.read_inline::<GetTemporaryNonce>().await,
+            GetPaymentLog::NAME => self.read_on_thread::<GetPaymentLog>(read_state).await,
+            GetPaymentRecords::NAME => self.read_on_thread(payment_logs::read_payment_records).await,
+            GetPayments::NAME => {
+                let client = client.clone();
+                self.read_by_nonce(move |backend, method: GetPayments, commitment| {
+                    let wallet = method.wallet;
+                    let mut response = payments::read_payments(backend, method, commitment)?;
+                    backend.apply_rule(&client, |viewer| {
+                        viewer.restrict_payments(wallet, &mut response.value);
+                        Ok(())
+                    })?;
+                    Ok(response)
                 })
                 .await
             }

@@ -191,7 +191,9 @@ define_semantics! {
     GetSlot, GetBalance, GetWallet, GetAssets, GetMarkets, GetBook, GetHolds, GetAccountProof: immutable false;
     GetBalances, GetBalancesAtHeight, GetNonces: immutable false, absent |items| items.iter().any(Option::is_none);
     GetValidators, GetStateProof, GetAccountListProof: immutable false;
-    GetOrders: immutable false, absent Option::is_none;
+    GetOrders, GetPaymentLog, GetTemporaryNonce: immutable false, absent Option::is_none;
+    GetLimits, GetPaymentRecords: immutable false;
+    GetPayments: immutable false, absent |items| items.iter().any(|item| item.status == mesa_api::PaymentStatus::NotFound);
     GetHold: immutable false, absent |state| state.hold.is_none() && state.ending.is_none();
     FindWallets: immutable false, absent |page| page.items.is_empty();
     GetTransaction, GetTransactionByNonce, FindHeight: immutable true, absent Option::is_none;

@@ -203,7 +203,7 @@ impl HistoryRead for GetTransactionByNonce {
             return Ok(None);
         }
         let lookup = backend.store.find_by_nonce(self.wallet, self.nonce);
-        let record = backend.check_nonce_record((self.wallet, self.nonce), lookup)?;
+        let record = backend.check_nonce_record((sequence, self.nonce), lookup)?;
         (record.block.height <= context.height)
             .then(|| Ok(backend.build_checked_record(&record)?.0))
             .transpose()

@@ -30,6 +30,8 @@ mod origin;
 mod outcomes;
 mod page_completeness;
 mod past_balances;
+mod payment_logs;
+mod payments;
 mod proofs;
 mod read_pool;
 mod records;

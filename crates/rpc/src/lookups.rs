@@ -2,14 +2,15 @@
 
 use mesa_api::limits::MAX_PAGE_ITEMS;
 use mesa_api::methods::{FindWallets, GetFills, GetHold, GetTransactionByNonce};
-use mesa_api::{Commitment, Context, EventInfo, HoldInfo, HoldState, Page, Response, RpcError};
+use mesa_api::{Commitment, Context, EventInfo, HoldState, Page, Response, RpcError};
 use mesa_storage::{EXTENDED_INDEX_RULES_VERSION, StateView};
-use mesa_types::{AccountId, Instruction, Transaction, WalletId};
+use mesa_types::hold::FIRST_PAYMENT_HOLD_ID;
+use mesa_types::{AccountId, Event, Instruction, Transaction, WalletId};
 
 use crate::backend::{Backend, RpcResult, build_not_found_error, retry_outdated, to_level};
 use crate::client::ClientConnection;
 use crate::history::{HistoryRead, build_page_request, check_not_restored, convert_page, defer_page_error};
-use crate::state::{StateRead, read_state};
+use crate::state::{StateRead, convert_hold, read_state};
 use crate::statuses::LOOKUP_BATCH_SIZE;
 
 /// A scan of this many takes a few milliseconds. An index would cost every validator memory and startup time.
@@ -66,7 +67,7 @@ fn may_have_unindexed_fills(backend: &Backend, wallet: WalletId, context: Contex
     backend.reference.check_nonce(height, wallet.0, false, next_nonce)?;
     for nonce in 0..next_nonce.unwrap_or(0) {
         let record =
-            backend.check_nonce_record((wallet, nonce), backend.store.find_by_nonce(wallet, nonce))?;
+            backend.check_nonce_record((wallet.into(), nonce), backend.store.find_by_nonce(wallet, nonce))?;
         if has_extended_index(backend, record.block.height)? {
             break;
         }
@@ -99,7 +100,11 @@ impl StateRead for GetHold {
         let holds =
             view.list_holds(from, preceding_key, 1).map_err(|error| backend.convert_storage_error(error))?;
         let hold = holds.iter().find(|hold| (hold.get_from(), hold.hold_id) == (from, hold_id));
-        Ok(HoldState { hold: hold.map(HoldInfo::from), ending: None })
+        Ok(HoldState {
+            hold: hold.map(|hold| convert_hold(backend, view, hold)).transpose()?,
+            ending: None,
+            placement: None,
+        })
     }
 }
 
@@ -123,10 +128,46 @@ pub(crate) fn read_hold(
         backend.apply_rule(client, |viewer| viewer.check_hold_ending(from, hold_id, &ending))?;
         value.ending = Some(ending);
     }
-    if value.hold.is_none() && value.ending.is_none() {
+    let is_absent = value.hold.is_none() && value.ending.is_none();
+    if (FIRST_PAYMENT_HOLD_ID..2 * FIRST_PAYMENT_HOLD_ID).contains(&hold_id) {
+        value.placement = backend.retry_pruned(|| {
+            find_payment_placement(backend, GetHold { from, hold_id }, context, is_absent)
+        })?;
+    } else if is_absent {
         retry_outdated(|| check_never_placed(backend, GetHold { from, hold_id }, context))?;
     }
     Ok(Response { context, value })
+}
+
+/// Returns the record that placed a hold with a payment id. If the hold `is_absent`, it fails unless that was never placed.
+fn find_payment_placement(
+    backend: &Backend,
+    GetHold { from, hold_id }: GetHold,
+    context: Context,
+    is_absent: bool,
+) -> RpcResult<Option<mesa_api::TransactionRecord>> {
+    let (view, index) =
+        (backend.store.read_state(to_level(context.commitment)), hold_id - FIRST_PAYMENT_HOLD_ID);
+    let log = view.get_account(from).and_then(|account| view.get_payment_log(account.wallet));
+    drop(view);
+    let Some(log) = log.filter(|log| index < log.length) else { return Ok(None) };
+    let is_placement = |event| {
+        matches!(event, Event::HoldPlaced { from: account, hold_id: id, .. } | Event::TimedHoldPlaced { from: account, hold_id: id, .. }
+            if (account, id) == (from, hold_id))
+    };
+    for heights in backend.list_served_heights(context.height) {
+        let transactions = backend.list_log_transactions(log.wallet, index, heights)?;
+        match transactions.iter().find(|record| record.get_receipt().iter_events().any(is_placement)) {
+            Some(_) if is_absent => {
+                return Err(backend.report_contradiction(format!(
+                    "hold {hold_id} of account {from} is neither live nor closed"
+                )));
+            }
+            Some(record) => return Ok(Some(backend.build_checked_record(record)?.0)),
+            None => {}
+        }
+    }
+    if is_absent { check_not_restored(backend).map(|()| None) } else { Ok(None) }
 }
 
 /// Fails unless a hold that is neither live nor indexed was never placed. Its id is the nonce that would have placed it.
@@ -137,8 +178,7 @@ fn check_never_placed(
 ) -> RpcResult<()> {
     let account = backend.store.read_state(to_level(context.commitment)).get_account(from);
     let wallet = account.ok_or_else(|| build_not_found_error("account", from))?.wallet;
-    let is_placement =
-        |event: &EventInfo| matches!(*event, EventInfo::HoldPlaced { from: account, .. } if account == from);
+    let is_placement = |event: &EventInfo| matches!(*event, EventInfo::HoldPlaced { from: account, .. } | EventInfo::TimedHoldPlaced { from: account, .. } if account == from);
     let record = GetTransactionByNonce { wallet, nonce: hold_id }.read_chain(backend, context)?;
     let Some(record) = record.filter(|record| record.receipt.events.iter().any(is_placement)) else {
         return Ok(());

@@ -6,12 +6,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use mesa_api::encoding::Base64;
 use mesa_api::limits::RESPONSE_EVENT_TARGET;
-use mesa_api::{Commitment, TransactionRecord};
+use mesa_api::{Commitment, TransactionKey, TransactionRecord};
 use mesa_served_check::{AuditedStatus, Execution, Reference, Submission, VerifiedGroups, VerifiedReceipts};
 use mesa_storage::{BlockSummary, ReadLevel, ReceiptGroup, ReceiptLocation};
-use mesa_types::{
-    BlockHeader, BlockResult, Hash, ReceiptList, ReceiptView, SequenceId, Slot, Transaction, WalletId,
-};
+use mesa_types::{BlockHeader, BlockResult, Hash, ReceiptList, ReceiptView, SequenceId, Slot, Transaction};
 use parking_lot::{Mutex, RwLock};
 
 use crate::backend::{Backend, RpcResult, retry_outdated};
@@ -72,7 +70,7 @@ pub(crate) fn verify_receipts(
     reference.verify_receipts(&header.encode(), hashes, &receipts, result_hash.0)
 }
 
-fn build_execution(record: &mesa_storage::TransactionRecord) -> Execution<'_> {
+pub(crate) fn build_execution(record: &mesa_storage::TransactionRecord) -> Execution<'_> {
     Execution {
         slot: record.block.slot.0,
         height: record.block.height,
@@ -94,7 +92,11 @@ pub(crate) struct RecordPosition {
 impl RecordPosition {
     pub fn build_record(self, entry_index: u32, entry: &[u8], receipt: ReceiptView<'_>) -> TransactionRecord {
         let Self { slot, height, timestamp_ms, commitment } = self;
-        let body = Transaction::decode(entry).ok().map(|transaction| transaction.body);
+        let transaction = Transaction::decode(entry).ok();
+        let key = transaction
+            .as_ref()
+            .map(|transaction| TransactionKey::new(receipt.get_id(), transaction.get_summary()));
+        let body = transaction.map(|transaction| transaction.body);
         let reference = body.as_ref().map(|body| body.instruction.get_reference()).unwrap_or_default();
         TransactionRecord {
             slot,
@@ -104,11 +106,14 @@ impl RecordPosition {
             commitment,
             wallet: body.as_ref().map(|body| body.envelope.wallet),
             nonce: body.as_ref().map(|body| body.envelope.nonce),
+            sequence: key.and_then(|key| key.sequence),
             sponsor: body.as_ref().filter(|body| body.is_sponsored).map(|body| body.get_fee_payer()),
             reference: String::from_utf8_lossy(reference).into_owned(),
             transaction: Base64(Bytes::copy_from_slice(entry)),
             receipt: receipt.into(),
             credit_references: Vec::new(),
+            credit_payment_ids: Vec::new(),
+            is_log_hidden: false,
             original: None,
         }
     }
@@ -295,10 +300,10 @@ impl Backend {
         Ok(())
     }
 
-    /// Checks `lookup`, the history's answer for a `nonce` of `wallet` that the state shows as consumed.
+    /// Checks `lookup`, the history's answer for a `nonce` of `sequence` that the state shows as consumed.
     pub fn check_nonce_record(
         &self,
-        (wallet, nonce): (WalletId, u64),
+        (sequence @ SequenceId { wallet, .. }, nonce): (SequenceId, u64),
         lookup: mesa_storage::Result<Option<mesa_storage::TransactionRecord>>,
     ) -> RpcResult<mesa_storage::TransactionRecord> {
         let build_error = |cause: &str| {
@@ -307,20 +312,18 @@ impl Backend {
             ))
         };
         let record = lookup.map_err(|error| self.convert_storage_error(error))?;
-        if record.is_none()
-            && nonce
-                < self
-                    .node
-                    .read_genesis_nonce(SequenceId::from_nonce(wallet, nonce))
-                    .map_err(|error| self.convert_storage_error(error))?
-        {
+        let is_inherited = || match sequence.is_temporary() {
+            true => Ok(mesa_api::parse_predecessor(&self.genesis).is_some()),
+            false => self.node.read_genesis_nonce(sequence).map(|genesis_nonce| nonce < genesis_nonce),
+        };
+        if record.is_none() && is_inherited().map_err(|error| self.convert_storage_error(error))? {
             let message = format!(
                 "nonce {nonce} of wallet {wallet} was consumed before this chain's genesis; ask an archive of the previous chain"
             );
             return Err(mesa_api::RpcError::from_permanent_gap(message));
         }
         let record = record.ok_or_else(|| build_error("has no transaction with it"))?;
-        if self.decode_key(&record.entry).is_none_or(|key| (key.wallet, key.nonce) != (wallet, nonce)) {
+        if self.decode_key(&record.entry).is_none_or(|key| key.get_nonce_key() != (sequence, nonce)) {
             return Err(build_error("returned a transaction with another nonce"));
         }
         self.check_receipt(&record.entry, record.get_receipt())?;

@@ -159,7 +159,7 @@ impl StateRead for GetWallet {
             view.list_accounts(id).iter().map(|(id, record)| AccountInfo::new(*id, record)).collect();
         accounts.sort_by_key(|account| account.asset);
         let trade_key = (record.trade_key != PublicKey::ZERO).then_some(record.trade_key);
-        let policy = view.get_policy(&record).filter(|policy| policy.threshold > 0).map(Into::into);
+        let policy = view.get_policy(&record).unwrap_or_default();
         let sequence = view.get_trade_sequence(id);
         let (trade_nonce, is_trade_key_granted) = (sequence.nonce, sequence.is_granted());
         Ok(WalletInfo {
@@ -171,7 +171,9 @@ impl StateRead for GetWallet {
             nonce: record.nonce,
             trade_nonce,
             accounts,
-            policy,
+            policy: (policy.threshold > 0).then(|| policy.into()),
+            requires_acceptance: policy.requires_acceptance(),
+            is_registrar: policy.is_registrar(),
         })
     }
 
@@ -228,6 +230,15 @@ impl StateRead for GetOrders {
     }
 }
 
+pub(crate) fn convert_hold(
+    backend: &Backend,
+    view: &StateView<'_>,
+    hold: &mesa_types::state::Hold,
+) -> RpcResult<HoldInfo> {
+    let terms_hash = view.find_hold_terms(hold).map_err(|error| backend.convert_storage_error(error))?;
+    Ok(HoldInfo { terms_hash, ..hold.into() })
+}
+
 impl StateRead for GetHolds {
     fn read_view(&self, backend: &Backend, view: &StateView<'_>) -> RpcResult<Self::Output> {
         let cursor = backend.parse_cursor(self.cursor.as_deref())?;
@@ -239,6 +250,7 @@ impl StateRead for GetHolds {
             .map_err(|error| backend.convert_storage_error(error))?;
         let next_cursor = (holds.len() > MAX_PAGE_ITEMS)
             .then(|| backend.format_cursor(get_key(&holds[MAX_PAGE_ITEMS - 1])));
-        Ok(Page::new(holds.iter().take(MAX_PAGE_ITEMS).map(HoldInfo::from).collect(), next_cursor))
+        let items = holds.iter().take(MAX_PAGE_ITEMS).map(|hold| convert_hold(backend, view, hold));
+        Ok(Page::new(items.collect::<RpcResult<_>>()?, next_cursor))
     }
 }

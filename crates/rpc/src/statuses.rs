@@ -12,9 +12,11 @@ use mesa_api::{
 };
 use mesa_served_check::{AuditedStatus, Submission};
 use mesa_storage::StorageError;
-use mesa_types::{Envelope, SequenceId, Transaction, TransactionId};
+use mesa_types::temporary_sequence::MAX_SEQUENCE_LIFETIME_MS;
+use mesa_types::{Transaction, TransactionId};
 
 use crate::backend::{Backend, RpcResult, check_limit, retry_outdated, to_context, to_level};
+use crate::payment_logs::build_search;
 use crate::records::EventBudget;
 
 pub(crate) const PENDING: TransactionStatus = TransactionStatus::Pending { missing_nonce: None };
@@ -50,11 +52,6 @@ impl UncheckedResult {
     }
 }
 
-/// Whether `key` has ended at `context`, where its sender has `next_nonce`.
-pub(crate) fn has_ended(key: &TransactionKey, context: Context, next_nonce: Option<u64>) -> bool {
-    next_nonce > Some(key.nonce) || key.expiry_slot <= context.slot
-}
-
 pub(crate) fn is_open((_, audit): &NonceAudit) -> bool {
     audit.as_ref().is_some_and(AuditedStatus::is_open)
 }
@@ -63,21 +60,20 @@ impl Backend {
     /// Returns `None` if `bytes` is malformed.
     pub fn decode_key(&self, bytes: &[u8]) -> Option<TransactionKey> {
         let transaction = Transaction::decode(bytes).ok()?;
-        let Envelope { wallet, nonce, expiry, .. } = transaction.body.envelope;
-        let expiry_slot = mesa_types::Slot(expiry.get_value());
-        Some(TransactionKey { id: transaction.compute_id(&self.chain_id), wallet, nonce, expiry_slot })
+        Some(TransactionKey::new(transaction.compute_id(&self.chain_id), transaction.get_summary()))
     }
 
-    /// Reads the senders' nonces and the block that they belong to from one view.
-    pub fn read_nonces<'a>(
+    /// Reads from one view whether each of `keys` has ended, and returns that view's block too.
+    pub fn read_endings<'a>(
         &self,
         keys: impl IntoIterator<Item = &'a TransactionKey>,
         commitment: Commitment,
-    ) -> (Context, Vec<Option<u64>>) {
+    ) -> (Context, Vec<bool>) {
         let view = self.store.read_state(to_level(commitment));
-        let nonces =
-            keys.into_iter().map(|key| view.get_nonce(SequenceId::from_nonce(key.wallet, key.nonce)));
-        (to_context(view.get_position(), commitment), nonces.collect())
+        let has_ended = |key: &TransactionKey| {
+            view.get_nonce(key.get_sequence()) > Some(key.nonce) || key.expiry.is_due(view.get_clock())
+        };
+        (to_context(view.get_position(), commitment), keys.into_iter().map(has_ended).collect())
     }
 
     /// Reads the auditor's nonces for `submissions` at the latest block with `commitment`.
@@ -87,9 +83,11 @@ impl Backend {
         commitment: Commitment,
     ) -> RpcResult<(Context, Vec<NonceAudit>)> {
         retry_outdated(|| {
-            let context = self.get_context(commitment);
-            let audit_nonce =
-                |&submission| Ok((submission, self.reference.audit_nonce(submission, context)?));
+            let position = self.store.get_position(to_level(commitment));
+            let context = to_context(position, commitment);
+            let audit_nonce = |&submission| {
+                Ok((submission, self.reference.audit_nonce(submission, context, position.timestamp_ms)?))
+            };
             Ok((context, submissions.iter().map(audit_nonce).collect::<RpcResult<_>>()?))
         })
     }
@@ -105,11 +103,11 @@ impl Backend {
             .iter()
             .filter(|(_, audit)| audit.is_none())
             .map(|(submission, _)| submission.get_key());
-        let nonces = Vec::from_iter(BTreeSet::from_iter(consumed.map(|key| (key.wallet, key.nonce))));
+        let nonces = Vec::from_iter(BTreeSet::from_iter(consumed.map(TransactionKey::get_nonce_key)));
         let lookups = BTreeMap::from_iter(nonces.iter().zip(self.store.find_by_nonces(&nonces)));
         self.prefetch_receipts(lookups.values().flatten().flatten().map(|record| record.get_location()));
         // One batch too, because each absent id searches the whole history.
-        let is_superseded = |key: &TransactionKey| matches!(&lookups[&(key.wallet, key.nonce)], Ok(Some(record)) if record.get_receipt().get_id() != key.id);
+        let is_superseded = |key: &TransactionKey| matches!(&lookups[&key.get_nonce_key()], Ok(Some(record)) if record.get_receipt().get_id() != key.id);
         let unexecuted = transactions.iter().filter(|(submission, audit)| {
             audit.as_ref().map_or_else(|| is_superseded(submission.get_key()), |audit| !audit.is_open())
         });
@@ -120,16 +118,25 @@ impl Backend {
             |key: &TransactionKey| self.check_not_executed(key, id_lookups[&key.id].clone());
         let find_outcome = |(submission, audit): &NonceAudit, budget: &mut EventBudget| {
             let key = submission.get_key();
-            if let Some(audit) = audit {
-                if audit.is_open() {
+            let lookup = match audit {
+                Some(audit) if audit.is_open() => {
                     return Err(self.report_contradiction(format!(
                         "{key:?} has ended in the store, but not for the auditor"
                     )));
                 }
-                return check_not_executed(key).map(|()| (FinalStatus::Expired, audit.clone()));
-            }
-            let nonce = (key.wallet, key.nonce);
-            let record = self.check_nonce_record(nonce, lookups[&nonce].clone())?;
+                Some(audit) if audit.needs_history() => match self.find_forgotten_nonce(key)? {
+                    Some(record) => Ok(Some(record)),
+                    None => {
+                        return check_not_executed(key)
+                            .map(|()| (FinalStatus::Expired, audit.conclude_expiry()));
+                    }
+                },
+                Some(audit) => {
+                    return check_not_executed(key).map(|()| (FinalStatus::Expired, audit.clone()));
+                }
+                None => lookups[&key.get_nonce_key()].clone(),
+            };
+            let record = self.check_nonce_record(key.get_nonce_key(), lookup)?;
             let receipt = record.get_receipt();
             budget.charge_events(receipt.iter_events().count());
             let (audit, hashed_count) = self.audit_record(*submission, &record)?;
@@ -154,6 +161,47 @@ impl Backend {
             outcomes.push(shared.map_or_else(|| find_outcome(transaction, budget), Ok));
         }
         outcomes
+    }
+
+    /// Finds the transaction that consumed the nonce of `key`, whose temporary sequence may have been removed. It fails
+    /// unless the history has that transaction, or every block in which the sequence could run.
+    fn find_forgotten_nonce(
+        &self,
+        key: &TransactionKey,
+    ) -> RpcResult<Option<mesa_storage::TransactionRecord>> {
+        let earliest_time_ms = key.expiry.get_value().saturating_sub(MAX_SEQUENCE_LIFETIME_MS);
+        let (sequence, nonce) = key.get_nonce_key();
+        self.retry_pruned(|| {
+            let last_height = self.get_context(Commitment::Confirmed).height;
+            let served_heights = self.list_served_heights(last_height);
+            for heights in served_heights.iter().cloned() {
+                let list_page = |request: &_| self.store.list_by_nonce(sequence, nonce, request);
+                if let Some(record) =
+                    self.search_history(build_search(heights), list_page, |mut records| Ok(records.pop()))?
+                {
+                    return Ok(Some(record));
+                }
+            }
+            // Only a gap whose blocks may have times from `earliest_time_ms` to the deadline matters.
+            let is_before_sequence = |height| {
+                RpcResult::Ok(height <= last_height && self.get_block_time(height)? < earliest_time_ms)
+            };
+            for gap in self.store.list_history_gaps() {
+                let is_after_deadline =
+                    gap.start > 1 && self.get_block_time(gap.start - 1)? >= key.expiry.get_value();
+                if !is_after_deadline && !is_before_sequence(gap.end)? {
+                    let (first_height, last_height) = (gap.start, gap.end - 1);
+                    return Err(self.convert_storage_error(StorageError::HistoryUnavailable {
+                        first_height,
+                        last_height,
+                    }));
+                }
+            }
+            if served_heights.last().is_none_or(|heights| *heights.start() == 1) && !is_before_sequence(1)? {
+                crate::history::check_not_restored(self)?;
+            }
+            Ok(None)
+        })
     }
 
     /// Like [`Self::find_outcomes`], for any number of `transactions`, and with records.
@@ -218,8 +266,8 @@ impl Backend {
             Some(_) => RpcError::new(
                 ErrorCode::InvalidParams,
                 format!(
-                    "the key of transaction {id} is wallet {}, nonce {}, expirySlot {}, expected the signed values",
-                    key.wallet, key.nonce, key.expiry_slot
+                    "the key of transaction {id} is wallet {}, nonce {}, expiry at {}, expected the signed values",
+                    key.wallet, key.nonce, key.expiry
                 ),
             ),
             None => self.report_contradiction(format!(
@@ -240,12 +288,12 @@ impl Backend {
         let open_statuses: Vec<_> = keys.iter().map(|key| self.find_open_status(&key.id)).collect();
         let submissions = Vec::from_iter(keys.iter().copied().map(Submission::from_key));
         let (context, audits) = self.audit_nonces(&submissions, commitment)?;
-        let (confirmed, confirmed_nonces) = self.read_nonces(&keys, Commitment::Confirmed);
+        let confirmed_endings = self.read_endings(&keys, Commitment::Confirmed).1;
         let ended = Vec::from_iter(audits.iter().filter(|audit| !is_open(audit)).cloned());
         let mut final_statuses = self.find_final_statuses(&ended, &mut EventBudget::new()).into_iter();
         let statuses = open_statuses.into_iter().enumerate().map(|(index, open_status)| {
             let UncheckedResult { status, audit, .. } = if is_open(&audits[index]) {
-                let awaits_commitment = has_ended(&keys[index], confirmed, confirmed_nonces[index]);
+                let awaits_commitment = confirmed_endings[index];
                 let default_status = if awaits_commitment { PENDING } else { TransactionStatus::Unknown };
                 match self.node.get_chain_end() {
                     Some(end) => UncheckedResult::from_error(None, end.build_error()),

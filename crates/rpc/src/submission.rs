@@ -24,7 +24,7 @@ use crate::access::rules::AccessRule;
 use crate::backend::{Backend, RETRY_AFTER_MS, RpcResult, check_limit, retry_outdated};
 use crate::client::{Charge, ClientConnection, Resource};
 use crate::records::EventBudget;
-use crate::statuses::{LOOKUP_BATCH_SIZE, NonceAudit, PENDING, UncheckedResult, has_ended, is_open};
+use crate::statuses::{LOOKUP_BATCH_SIZE, NonceAudit, PENDING, UncheckedResult, is_open};
 use crate::tracker::{OutcomeSink, OutcomeTarget, TrackedOutcome};
 
 /// What each transaction of a call counts against the request memory: its [`Progress`], with an error or an audit.
@@ -56,7 +56,7 @@ enum Progress {
 /// How a block ended a watched transaction.
 enum RetainedOutcome {
     Executed(RetainedExecution),
-    Superseded { height: u64 },
+    Superseded,
     Expired,
 }
 
@@ -70,15 +70,6 @@ struct RetainedExecution {
 }
 
 impl RetainedOutcome {
-    /// Whether this outcome of `submission` holds at the block of the context.
-    fn is_reached(&self, submission: &Submission, Context { slot, height, .. }: Context) -> bool {
-        match *self {
-            Self::Executed(RetainedExecution { height: outcome_height, .. })
-            | Self::Superseded { height: outcome_height } => outcome_height <= height,
-            Self::Expired => submission.get_key().expiry_slot <= slot,
-        }
-    }
-
     /// Returns `None` if `budget` has no room for the record.
     fn build_status(
         &self,
@@ -87,7 +78,7 @@ impl RetainedOutcome {
         budget: &mut EventBudget,
     ) -> RpcResult<Option<TransactionStatus>> {
         Ok(match self {
-            Self::Superseded { .. } => Some(TransactionStatus::Superseded),
+            Self::Superseded => Some(TransactionStatus::Superseded),
             Self::Expired => Some(TransactionStatus::Expired),
             Self::Executed(_) if budget.is_spent() => None,
             Self::Executed(RetainedExecution { slot, height, entry_index, entry, receipt, .. }) => {
@@ -133,7 +124,7 @@ impl OutcomeSink for Waiter {
                         })
                     })
                 }
-                TrackedOutcome::Superseded => Some(RetainedOutcome::Superseded { height }),
+                TrackedOutcome::Superseded => Some(RetainedOutcome::Superseded),
                 TrackedOutcome::Expired => Some(RetainedOutcome::Expired),
             };
             let progress = outcome
@@ -244,13 +235,14 @@ impl SubmissionCall {
         for state in &self.transactions {
             loop {
                 let (context, is_reached) = match state {
-                    Progress::Audited(submission, outcome, _) => {
+                    Progress::Audited(_, _, audit) => {
                         let context = backend.get_context(self.commitment);
-                        (context, outcome.is_reached(submission, context))
+                        (context, audit.has_ended_at(context.slot, context.height))
                     }
                     Progress::Ended(submission) => {
-                        let (context, nonces) = backend.read_nonces([submission.get_key()], self.commitment);
-                        (context, has_ended(submission.get_key(), context, nonces[0]))
+                        let (context, endings) =
+                            backend.read_endings([submission.get_key()], self.commitment);
+                        (context, endings[0])
                     }
                     _ => break,
                 };
@@ -382,7 +374,7 @@ impl ResponseBuilder {
             Progress::Ended(submission) => build_open(submission, PENDING),
             Progress::Audited(submission, outcome, audit) => {
                 let id = Some(submission.get_key().id);
-                if !outcome.is_reached(&submission, self.context) {
+                if !audit.has_ended_at(self.context.slot, self.context.height) {
                     return UncheckedResult { id, status: PENDING, audit: Some(audit) };
                 }
                 match outcome.build_status(backend, self.context.commitment, &mut self.budget) {

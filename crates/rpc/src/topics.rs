@@ -335,8 +335,9 @@ impl IndexedBlock {
             let Ok(Transaction { body, .. }) = Transaction::decode(entry) else { continue };
             let events = Vec::from_iter(receipt.iter_events());
             for group in body.instruction.split_events(&events) {
-                let (Instruction::PlaceOrder { quote, .. } | Instruction::PlaceExpiringOrder { quote, .. }) =
-                    group.instruction
+                let (Instruction::PlaceOrder { quote, .. }
+                | Instruction::PlaceExpiringOrder { quote, .. }
+                | Instruction::PlaceTimedOrder { quote, .. }) = group.instruction
                 else {
                     continue;
                 };

@@ -10,8 +10,10 @@ use std::time::{Duration, Instant};
 
 use mesa_api::{Commitment, Context, RpcError, TransactionKey, Watermark};
 use mesa_served_check::{AuditedStatus, Execution, Reference, Submission, VerifiedReceipts};
+use mesa_types::sequence::SequenceKind;
 use mesa_types::{
-    Block, Envelope, ExecutedBlock, Hash, ReceiptProof, ReceiptSubtree, ReceiptView, Slot, WalletId,
+    Block, BlockClock, ExecutedBlock, Expiry, Hash, ReceiptProof, ReceiptSubtree, ReceiptView, SequenceId,
+    Slot, TransactionSummary,
 };
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -19,7 +21,7 @@ use smallvec::SmallVec;
 
 use crate::backend::{Backend, RETRY_AFTER_MS, RpcResult};
 use crate::client::{ClientConnection, Resource};
-use crate::statuses::has_ended;
+
 use crate::{Admission, Node};
 
 /// The table is divided, so that no rehash or sweep of a large one delays a block's outcomes.
@@ -144,10 +146,25 @@ impl<'a> Deliveries<'a> {
 }
 
 struct Shard {
-    watchers: FxHashMap<(WalletId, u64), SmallVec<[Watcher; 1]>>,
-    /// No watcher expires before this slot.
-    min_expiry_slot: Slot,
+    watchers: FxHashMap<NonceKey, SmallVec<[Watcher; 1]>>,
+    /// No watcher expires before this slot, or before this time.
+    earliest_expiry: BlockClock,
     sweep_time: Instant,
+}
+
+type NonceKey = (SequenceId, u64);
+
+const NO_EXPIRY: BlockClock = BlockClock { slot: Slot(u64::MAX), time_ms: u64::MAX };
+
+fn lower_expiry(earliest: &mut BlockClock, expiry: Expiry) {
+    match expiry {
+        Expiry::Slot(slot) => earliest.slot = earliest.slot.min(slot),
+        Expiry::Deadline(deadline_ms) => earliest.time_ms = earliest.time_ms.min(deadline_ms),
+    }
+}
+
+fn peek_nonce_key(entry: &[u8]) -> Option<NonceKey> {
+    TransactionSummary::peek(entry).map(|summary| (summary.sequence, summary.nonce))
 }
 
 struct Table {
@@ -162,8 +179,10 @@ struct Table {
 }
 
 impl Table {
-    fn get_shard(&mut self, wallet: WalletId, nonce: u64) -> &mut Shard {
-        &mut self.shards[u64::from(wallet.0).wrapping_add(nonce) as usize % SHARD_COUNT]
+    fn get_shard(&mut self, (SequenceId { wallet, kind }, nonce): NonceKey) -> &mut Shard {
+        let name_byte = if let SequenceKind::Temporary(name) = kind { name.0[0] } else { 0 };
+        &mut self.shards
+            [(u64::from(wallet.0) + u64::from(name_byte)).wrapping_add(nonce) as usize % SHARD_COUNT]
     }
 
     /// Removes the watchers that `is_selected` accepts and whose nonce `block` consumed, as far as `get_receipt` shows.
@@ -179,14 +198,14 @@ impl Table {
                 break;
             }
             let Some(receipt) = get_receipt(entry_index as usize) else { continue };
-            let Some(Envelope { wallet, nonce, .. }) = Envelope::peek(entry) else { continue };
-            let shard = self.get_shard(wallet, nonce);
-            let Some(watchers) = shard.watchers.remove(&(wallet, nonce)) else { continue };
+            let Some(nonce_key) = peek_nonce_key(entry) else { continue };
+            let shard = self.get_shard(nonce_key);
+            let Some(watchers) = shard.watchers.remove(&nonce_key) else { continue };
             for watcher in watchers {
                 if !receipt.get_code().is_rejection() && is_selected(&watcher) {
                     matches.push((watcher, entry_index, entry, receipt));
                 } else {
-                    shard.watchers.entry((wallet, nonce)).or_default().push(watcher);
+                    shard.watchers.entry(nonce_key).or_default().push(watcher);
                 }
             }
         }
@@ -195,9 +214,9 @@ impl Table {
         matches
     }
 
-    /// Removes watchers whose sink is gone, and returns those that expire by `slot`. Its work is bounded, so a large
+    /// Removes watchers whose sink is gone, and returns those that expire by `clock`. Its work is bounded, so a large
     /// table takes several calls.
-    fn sweep_watchers(&mut self, slot: Slot) -> Vec<Watcher> {
+    fn sweep_watchers(&mut self, clock: BlockClock) -> Vec<Watcher> {
         let (now, mut expired, mut visit_count) = (Instant::now(), Vec::new(), 0);
         for _ in 0..SHARD_COUNT {
             if visit_count >= SWEEP_WATCHER_LIMIT {
@@ -205,25 +224,26 @@ impl Table {
             }
             self.sweep_index = (self.sweep_index + 1) % SHARD_COUNT;
             let shard = &mut self.shards[self.sweep_index];
-            if shard.min_expiry_slot > slot && now - shard.sweep_time < SWEEP_INTERVAL {
+            let BlockClock { slot, time_ms } = shard.earliest_expiry;
+            if slot > clock.slot && time_ms > clock.time_ms && now - shard.sweep_time < SWEEP_INTERVAL {
                 continue;
             }
-            (shard.min_expiry_slot, shard.sweep_time) = (Slot(u64::MAX), now);
+            (shard.earliest_expiry, shard.sweep_time) = (NO_EXPIRY, now);
             shard.watchers.retain(|_, watchers| {
                 visit_count += watchers.len();
                 for index in (0..watchers.len()).rev() {
                     let Watcher { submission, target } = &watchers[index];
-                    let expiry_slot = submission.get_key().expiry_slot;
+                    let expiry = submission.get_key().expiry;
                     if target.sink.strong_count() == 0 {
                         watchers
                             .swap_remove(index)
                             .target
                             .client
                             .release_amount(Resource::AwaitedTransactions, 1);
-                    } else if expiry_slot <= slot {
+                    } else if expiry.is_due(clock) {
                         expired.push(watchers.swap_remove(index));
                     } else {
-                        shard.min_expiry_slot = shard.min_expiry_slot.min(expiry_slot);
+                        lower_expiry(&mut shard.earliest_expiry, expiry);
                         continue;
                     }
                     self.watcher_count -= 1;
@@ -255,7 +275,7 @@ impl Tracker {
     pub fn new() -> Self {
         let build_shard = |_| Shard {
             watchers: FxHashMap::default(),
-            min_expiry_slot: Slot(u64::MAX),
+            earliest_expiry: NO_EXPIRY,
             sweep_time: Instant::now(),
         };
         let shards = std::array::from_fn(build_shard);
@@ -278,7 +298,7 @@ impl Tracker {
     pub fn check_capacity(&self, client: &ClientConnection, count: usize) -> Result<(), RpcError> {
         if !client.has_fair_share(Resource::AwaitedTransactions) {
             // While no block is confirmed, nothing else frees what closed connections left behind.
-            self.table.lock().sweep_watchers(Slot(0));
+            self.table.lock().sweep_watchers(BlockClock::default());
         }
         client.check_share(Resource::AwaitedTransactions, count)
     }
@@ -291,22 +311,21 @@ impl Tracker {
         mut transactions: Vec<Submission>,
         target: &Arc<OutcomeTarget>,
     ) -> Vec<Submission> {
-        let (mut table, context, mut next_nonces) = loop {
-            let (context, nonces) =
-                backend.read_nonces(transactions.iter().map(Submission::get_key), Commitment::Confirmed);
+        let (mut table, mut endings) = loop {
+            let (context, endings) =
+                backend.read_endings(transactions.iter().map(Submission::get_key), Commitment::Confirmed);
             let table = self.table.lock();
             if table.height <= context.height {
-                break (table, context, nonces.into_iter());
+                break (table, endings.into_iter());
             }
         };
         let transaction_count = transactions.len();
         transactions.retain(|&submission| {
-            let key @ TransactionKey { wallet, nonce, expiry_slot, .. } = *submission.get_key();
-            let is_ended = has_ended(&key, context, next_nonces.next().flatten());
+            let (key, is_ended) = (submission.get_key(), endings.next() == Some(true));
             if !is_ended {
-                let (shard, target) = (table.get_shard(wallet, nonce), target.clone());
-                shard.watchers.entry((wallet, nonce)).or_default().push(Watcher { submission, target });
-                shard.min_expiry_slot = shard.min_expiry_slot.min(expiry_slot);
+                let (shard, target) = (table.get_shard(key.get_nonce_key()), target.clone());
+                shard.watchers.entry(key.get_nonce_key()).or_default().push(Watcher { submission, target });
+                lower_expiry(&mut shard.earliest_expiry, key.expiry);
             }
             is_ended
         });
@@ -322,8 +341,8 @@ impl Tracker {
         let mut table = self.table.lock();
         if table.has_early_watchers {
             for (index, entry) in block.iter_entries().enumerate() {
-                if let Some(Envelope { wallet, nonce, .. }) = Envelope::peek(entry)
-                    && let Some(watchers) = table.get_shard(wallet, nonce).watchers.get(&(wallet, nonce))
+                if let Some(nonce_key) = peek_nonce_key(entry)
+                    && let Some(watchers) = table.get_shard(nonce_key).watchers.get(&nonce_key)
                     && watchers.iter().any(|watcher| watcher.target.accepts_early)
                 {
                     subtree_mask[index / ReceiptSubtree::RECEIPT_COUNT] = true;
@@ -339,7 +358,7 @@ impl Tracker {
         let mut table = self.table.lock();
         table.height = header.height;
         let matches = table.match_block(block, |index| receipts.get(index), |_| true);
-        let expired = table.sweep_watchers(header.slot);
+        let expired = table.sweep_watchers(header.get_clock());
         drop(table);
         let mut deliveries = Deliveries::from_matches(&backend.reference, block, matches, None);
         let context = Context { slot: header.slot, height: header.height, commitment: Commitment::Confirmed };
@@ -351,12 +370,13 @@ impl Tracker {
                     "nonce {nonce} of wallet {wallet} is consumed, but no block did so"
                 ))
             };
-            let audit = backend.reference.audit_nonce(watcher.submission, context);
-            deliveries.push_outcome(
-                watcher,
-                TrackedOutcome::Expired,
-                audit.and_then(|audit| audit.ok_or_else(build_error)),
-            );
+            let audit = backend.reference.audit_nonce(watcher.submission, context, header.timestamp_ms);
+            let audit = audit.and_then(|audit| match audit.ok_or_else(build_error)? {
+                // Only the first block after a start can end such a watcher. A retry searches the history.
+                audit if audit.needs_history() => Err(build_drop_error()),
+                audit => Ok(audit),
+            });
+            deliveries.push_outcome(watcher, TrackedOutcome::Expired, audit);
         }
         deliveries.deliver_outcomes(block);
     }
@@ -396,13 +416,14 @@ impl Tracker {
     /// Removes the watchers of `transactions`, and sends each `error`.
     fn refuse_transactions(&self, transactions: &[Admission], error: &RpcError) {
         let (mut table, mut refused) = (self.table.lock(), Vec::new());
-        for &Admission { id, envelope: Envelope { wallet, nonce, .. } } in transactions {
-            let shard = table.get_shard(wallet, nonce);
-            for watcher in shard.watchers.remove(&(wallet, nonce)).into_iter().flatten() {
+        for &Admission { id, envelope } in transactions {
+            let nonce_key = (envelope.get_permanent_sequence(), envelope.nonce);
+            let shard = table.get_shard(nonce_key);
+            for watcher in shard.watchers.remove(&nonce_key).into_iter().flatten() {
                 if watcher.submission.get_key().id == id {
                     refused.push(watcher);
                 } else {
-                    shard.watchers.entry((wallet, nonce)).or_default().push(watcher);
+                    shard.watchers.entry(nonce_key).or_default().push(watcher);
                 }
             }
         }
@@ -440,7 +461,7 @@ impl Tracker {
 
 #[cfg(test)]
 mod tests {
-    use mesa_types::TransactionId;
+    use mesa_types::{TransactionId, WalletId};
 
     use super::*;
     use crate::client_table::ClientTable;
@@ -459,16 +480,23 @@ mod tests {
             (Tracker::new(), ClientTable::build_internal_client(), Arc::new(IgnoringSink));
         let target = tracker.create_target(Arc::downgrade(&sink) as _, &client, false);
         let build_watcher = |expiry_slot| {
-            let key = TransactionKey { id: TransactionId::ZERO, wallet: WalletId(0), nonce: 0, expiry_slot };
+            let key = TransactionKey {
+                id: TransactionId::ZERO,
+                wallet: WalletId(0),
+                nonce: 0,
+                expiry: Expiry::Slot(expiry_slot),
+                sequence: None,
+            };
             Watcher { submission: Submission::from_key(key), target: target.clone() }
         };
         let mut table = tracker.table.lock();
         let watchers = (0..1000).map(|_| build_watcher(Slot(1))).chain([build_watcher(Slot(9))]).collect();
         table.watcher_count = 1001;
-        let shard = table.get_shard(WalletId(0), 0);
-        shard.watchers.insert((WalletId(0), 0), watchers);
-        shard.min_expiry_slot = Slot(1);
-        assert_eq!(table.sweep_watchers(Slot(1)).len(), 1000);
-        assert_eq!(table.get_shard(WalletId(0), 0).watchers[&(WalletId(0), 0)].capacity(), 1);
+        let (nonce_key, clock) = ((WalletId(0).into(), 0), BlockClock { slot: Slot(1), time_ms: 0 });
+        let shard = table.get_shard(nonce_key);
+        shard.watchers.insert(nonce_key, watchers);
+        shard.earliest_expiry = clock;
+        assert_eq!(table.sweep_watchers(clock).len(), 1000);
+        assert_eq!(table.get_shard(nonce_key).watchers[&nonce_key].capacity(), 1);
     }
 }

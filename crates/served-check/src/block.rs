@@ -8,6 +8,7 @@ use mesa_auditor::records::{Account, Global, Wallet};
 use mesa_auditor::transaction::TransactionView;
 use mesa_auditor::{BlockHeader, BlockResult, Event, Hash, Head, Receipt, compute_receipts_hash};
 
+use crate::extensions::ExtensionChanges;
 use crate::verdict::{CheckResult, Failure, ensure_correct};
 
 const RECEIPT_HEADER_BYTES: usize = 40;
@@ -41,6 +42,7 @@ pub(crate) struct AuditedBlock {
     /// The byte ranges of the entries and of the receipts. They are built on the checker's thread.
     entry_ranges: OnceLock<Vec<Range<u32>>>,
     receipt_ranges: OnceLock<Vec<Range<u32>>>,
+    extension_changes: OnceLock<ExtensionChanges>,
 }
 
 /// Returns the encoded length of `event` (specification section 5).
@@ -90,8 +92,8 @@ impl AuditedBlock {
         payload: Bytes,
         origin: BlockOrigin,
     ) -> Self {
-        let (entry_ranges, receipt_ranges) = Default::default();
-        Self { head, header, header_bytes, payload, origin, entry_ranges, receipt_ranges }
+        let (entry_ranges, receipt_ranges, extension_changes) = Default::default();
+        Self { head, header, header_bytes, payload, origin, entry_ranges, receipt_ranges, extension_changes }
     }
 
     /// Builds a block from the parts that `getRawBlocks` returned, and checks them against each other.
@@ -120,6 +122,12 @@ impl AuditedBlock {
             BlockOrigin::Auditor(state) => Some(state),
             BlockOrigin::Server(_) => None,
         }
+    }
+
+    pub fn get_extension_changes(&self) -> &ExtensionChanges {
+        self.extension_changes.get_or_init(|| {
+            self.get_state().map(|state| ExtensionChanges::new(&state.result)).unwrap_or_default()
+        })
     }
 
     pub fn get_all_receipt_bytes(&self) -> &[u8] {

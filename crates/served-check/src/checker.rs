@@ -15,7 +15,8 @@ use rand::seq::SliceRandom;
 use crate::block::{AuditedBlock, Position};
 use crate::budget::{Budget, Period};
 use crate::checks::{
-    blocks, genesis_balances, history, lookups, postings, proofs, state, subscriptions, transactions,
+    blocks, genesis_balances, history, lookups, payments, postings, proofs, state, subscriptions,
+    transactions,
 };
 use crate::expected::Topic;
 use crate::feed::{Feed, Source};
@@ -282,6 +283,7 @@ impl Checker {
         allow_inconclusive(history::check_history(session, view, block, index))?;
         allow_inconclusive(history::check_fills(session, view, block, index))?;
         allow_inconclusive(lookups::check_hold(session, view, block, index))?;
+        allow_inconclusive(payments::check_payment(session, view, block, index))?;
         subscriptions::check_topics(session, view, block, index)?;
         // A remote server may be of a release without this method.
         if session.feed.source == Source::Local {

@@ -14,7 +14,8 @@ use mesa_auditor::{
     BlockHeader, Hash, Head, Receipt, combine_receipt_subtree_roots, compute_receipt_subtree_root,
     compute_receipts_hash,
 };
-use mesa_types::{BlockResult, ReceiptProof, ReceiptSubtree, Slot, TransactionId, WalletId};
+use mesa_types::temporary_sequence::SequenceName;
+use mesa_types::{BlockResult, Expiry, ReceiptProof, ReceiptSubtree, Slot, TransactionId, WalletId};
 
 use crate::block::{Position, compute_block_id};
 use crate::records::ExpectedRecord;
@@ -119,9 +120,15 @@ impl VerifiedGroups {
 #[derive(Clone, Debug)]
 enum Outcome {
     Open,
+    /// The deadline has passed, and the reference may have forgotten the temporary sequence.
+    Forgotten,
     Expired,
     Superseded,
-    Executed { entry_index: u32, code: u16, receipt: Arc<[u8]> },
+    Executed {
+        entry_index: u32,
+        code: u16,
+        receipt: Arc<[u8]>,
+    },
 }
 
 /// What the auditor's results say about a transaction, as of one block.
@@ -154,10 +161,26 @@ impl AuditedStatus {
         matches!(self.outcome, Outcome::Open)
     }
 
-    fn has_ended_at(&self, slot: Slot, height: u64) -> bool {
+    /// Whether the transaction has ended, but only the history shows whether its nonce was consumed.
+    pub fn needs_history(&self) -> bool {
+        matches!(self.outcome, Outcome::Forgotten)
+    }
+
+    /// Turns a status that [needs the history](Self::needs_history) into an expiry. The caller has searched every block
+    /// that could have consumed the nonce.
+    pub fn conclude_expiry(&self) -> Self {
+        assert!(self.needs_history(), "{self:?} is known without the history");
+        Self { outcome: Outcome::Expired, ..self.clone() }
+    }
+
+    /// Whether the ending holds at the block with `slot` and `height`.
+    pub fn has_ended_at(&self, slot: Slot, height: u64) -> bool {
         match self.outcome {
-            Outcome::Open => false,
-            Outcome::Expired => self.submission.key.expiry_slot <= slot,
+            Outcome::Open | Outcome::Forgotten => false,
+            Outcome::Expired => match self.submission.key.expiry {
+                Expiry::Slot(expiry_slot) => expiry_slot <= slot,
+                Expiry::Deadline(_) => self.height <= height,
+            },
             Outcome::Superseded | Outcome::Executed { .. } => self.height <= height,
         }
     }
@@ -167,32 +190,66 @@ impl Reference {
     /// Decodes `bytes` with the auditor's decoder. Returns `None` if they are malformed.
     pub fn decode_submission(&self, sequence: u64, bytes: &[u8]) -> Option<Submission> {
         let TransactionView { transaction, body, .. } = TransactionView::decode(bytes)?;
+        let temporary = transaction.find_sequence();
+        let sequence_deadline_ms = temporary.map_or(u64::MAX, |temporary| temporary.deadline_ms);
         let key = TransactionKey {
             id: TransactionId(blake3::keyed_hash(&self.chain_id, body).into()),
             wallet: WalletId(transaction.sender.wallet),
             nonce: transaction.nonce,
-            expiry_slot: Slot(transaction.expiry.value),
+            expiry: Expiry::from_field(
+                transaction.expiry.value.min(sequence_deadline_ms),
+                transaction.expiry.is_timed,
+            ),
+            sequence: temporary.map(|temporary| SequenceName(temporary.name)),
         };
         Some(Submission { sequence, stream_id: 0, key })
     }
 
-    /// Returns whether `submission` is open or expired at `context`, or `None` if its nonce is consumed there.
+    /// Returns whether `submission` is open or expired at `context`, or `None` if its nonce is consumed there. `time_ms`
+    /// is the time of that block.
     pub fn audit_nonce(
         &self,
         submission: Submission,
         context: Context,
+        time_ms: u64,
     ) -> Result<Option<AuditedStatus>, RpcError> {
         self.check_context(context)?;
         let (key, Context { slot, height, .. }) = (submission.key, context);
-        let is_trade = mesa_auditor::records::TRADE_NONCES.contains(&key.nonce);
-        let next_nonce = self.run_check(SUBJECT, || self.find_nonce(key.wallet.0, is_trade, height))?;
-        let outcome = if key.expiry_slot <= slot { Outcome::Expired } else { Outcome::Open };
-        Ok((next_nonce <= Some(key.nonce)).then_some(AuditedStatus {
-            submission,
-            slot: slot.0,
-            height,
-            outcome,
-        }))
+        self.run_check(SUBJECT, || {
+            let is_expired = match key.expiry {
+                Expiry::Slot(expiry_slot) => expiry_slot <= slot,
+                Expiry::Deadline(deadline_ms) => {
+                    let expected = self.find_block_time(height)?.unwrap_or(time_ms);
+                    ensure_correct!(
+                        time_ms == expected,
+                        "height {height} has time {time_ms}, expected {expected}"
+                    );
+                    deadline_ms <= time_ms
+                }
+            };
+            let next_nonce = match key.sequence {
+                Some(name) => self.find_sequence(height, (key.wallet.0, name.0))?.map(|state| state.nonce),
+                None => self.find_nonce(
+                    key.wallet.0,
+                    mesa_auditor::records::TRADE_NONCES.contains(&key.nonce),
+                    height,
+                )?,
+            };
+            let may_be_forgotten = key.sequence.is_some() && next_nonce.is_none();
+            let outcome = match is_expired {
+                false => Outcome::Open,
+                true if may_be_forgotten && !self.has_all_sequences(key.expiry.get_value()) => {
+                    Outcome::Forgotten
+                }
+                true => Outcome::Expired,
+            };
+            Ok((next_nonce <= Some(key.nonce)).then_some(AuditedStatus {
+                submission,
+                slot: slot.0,
+                height,
+                outcome,
+            }))
+        })
     }
 
     /// Hashes a block's `receipts` with the auditor's code, and requires the `result_hash` that a quorum confirmed.
@@ -396,9 +453,7 @@ impl Reference {
             self.compare_receipt(execution, verified)?;
             let has_same_nonce = |id: &Hash| {
                 let other = self.decode_submission(0, entry).map(|other| other.key);
-                other.is_some_and(|other| {
-                    (other.id.0, other.wallet, other.nonce) == (*id, key.wallet, key.nonce)
-                })
+                other.is_some_and(|other| (other.id.0, other.get_nonce_key()) == (*id, key.get_nonce_key()))
             };
             let receipt = Receipt::decode(bytes).filter(|receipt| {
                 !receipt.is_rejected() && (*receipt.id == key.id.0 || has_same_nonce(receipt.id))
@@ -510,7 +565,9 @@ impl Reference {
                         (&mut expected.sequences, &mut expected.ids)
                     }
                     Outcome::Superseded => (&mut expected.superseded, &mut expected.superseded_ids),
-                    Outcome::Expired | Outcome::Open => (&mut expected.expired, &mut expected.expired_ids),
+                    Outcome::Expired | Outcome::Open | Outcome::Forgotten => {
+                        (&mut expected.expired, &mut expected.expired_ids)
+                    }
                 };
                 sequences.push(audit.submission.sequence);
                 ids.push(IdPrefix::from(audit.submission.key.id));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use mesa_auditor::records::{Account, Asset, BUY, Hold, Market, Order, Seat};
+use mesa_auditor::records::{Account, Asset, BUY, Deadline, Hold, Market, Order, Seat};
 use mesa_auditor::{Event, OrderEvent, Receipt};
 use serde_json::{Value, json};
 
@@ -10,6 +10,7 @@ use crate::block::{AuditedBlock, Position};
 use crate::order_updates::{get_new_order, get_order, list_order_updates};
 use crate::parts::list_part_indexes;
 use crate::records::{ExpectedEvent, ExpectedRecord, get_posting};
+use crate::window::Window;
 
 pub(crate) fn encode_side(side: u8) -> &'static str {
     if side == BUY { "buy" } else { "sell" }
@@ -18,6 +19,11 @@ pub(crate) fn encode_side(side: u8) -> &'static str {
 /// A flag that is not set is absent.
 fn encode_flag(is_set: bool) -> Option<bool> {
     is_set.then_some(true)
+}
+
+/// Returns the field for a time if `is_timed`, and otherwise that for a slot.
+fn encode_deadline(deadline: Deadline, is_timed: bool) -> Option<u64> {
+    (deadline.is_timed == is_timed && deadline.value != 0).then_some(deadline.value)
 }
 
 pub(crate) fn encode_account(id: u32, account: &Account) -> Value {
@@ -39,23 +45,37 @@ pub(crate) fn encode_market(id: usize, market: &Market) -> Value {
         "isCancelOnly": encode_flag(market.is_cancel_only != 0)})
 }
 
-pub(crate) fn encode_hold(hold: &Hold) -> Value {
+fn encode_hold(hold: &Hold) -> Value {
     let expiry = hold.get_expiry();
     json!({"from": hold.get_from(), "to": hold.get_to(), "holdId": hold.hold_id, "amount": hold.amount.to_string(),
         (if expiry.is_timed { "deadlineMs" } else { "expirySlot" }): expiry.value})
+}
+
+/// Returns the item of `getHolds` and `getHold`.
+pub(crate) fn encode_live_hold(hold: &Hold, window: &Window) -> Value {
+    let mut fields = encode_hold(hold);
+    if hold.get_expiry().is_timed {
+        fields["expirySlot"] = ((1u64 << 53) - 1).into();
+    }
+    if let Some(terms_hash) =
+        if hold.has_terms() { window.find_terms_hash(hold).map(Some) } else { Some(None) }
+    {
+        fields["termsHash"] = terms_hash.map(hex::encode).into();
+    }
+    fields
 }
 
 pub(crate) fn encode_seat(seat: &Seat) -> Value {
     json!({"baseFree": seat.base.free.to_string(), "baseLocked": seat.base.locked.to_string(),
         "quoteFree": seat.quote.free.to_string(), "quoteLocked": seat.quote.locked.to_string(),
         "isBaseFrozen": encode_flag(seat.is_base_frozen != 0), "isQuoteFrozen": encode_flag(seat.is_quote_frozen != 0),
-        "cancelAtSlot": Some(seat.get_cancel_deadline().value).filter(|slot| *slot != 0)})
+        "cancelAtSlot": encode_deadline(seat.get_cancel_deadline(), false), "cancelAtMs": encode_deadline(seat.get_cancel_deadline(), true)})
 }
 
 pub(crate) fn encode_order(order: &Order) -> Value {
     json!({"clientOrderId": order.client_order_id.to_string(), "side": encode_side(order.get_side()),
         "price": order.price.to_string(), "quantity": order.quantity.to_string(), "sequence": order.sequence,
-        "expirySlot": Some(order.get_expiry().value).filter(|slot| *slot != 0)})
+        "expirySlot": encode_deadline(order.get_expiry(), false), "deadlineMs": encode_deadline(order.get_expiry(), true)})
 }
 
 /// Returns the best `depth` levels of each side of a market's order table.
@@ -80,6 +100,7 @@ pub(crate) fn encode_event(event: Event) -> Value {
         | Event::OrderCancelled(_)
         | Event::OrderExpired(_)
         | Event::Fill { .. }
+        | Event::PaymentRecorded { .. }
         | Event::OrderReduced { .. } => return json!(ExpectedEvent::from(event)),
         Event::WalletOpened { wallet } => ("wallet_opened", json!({"wallet": wallet})),
         Event::AccountOpened { account, wallet, asset } => {
@@ -121,11 +142,6 @@ pub(crate) fn encode_event(event: Event) -> Value {
         Event::GuardiansChanged { wallet, guardian, is_added } => {
             ("guardians_changed", json!({"wallet": wallet, "guardian": guardian, "isAdded": is_added}))
         }
-        Event::PaymentRecorded { wallet, index, payment_id, terms_hash, code } => (
-            "payment_recorded",
-            json!({"wallet": wallet, "index": index, "paymentId": hex::encode(payment_id),
-                "termsHash": hex::encode(terms_hash), "code": mesa_auditor::get_code_name(code)}),
-        ),
         Event::PaymentRepeated { wallet, index, height, code } => (
             "payment_repeated",
             json!({"wallet": wallet, "index": index, "height": height, "code": mesa_auditor::get_code_name(code)}),
@@ -300,11 +316,14 @@ mod tests {
     /// A client decodes proven receipts and JSON with `mesa_api`, and nothing checks that at run time.
     #[test]
     fn api_and_auditor_decode_every_event_of_the_vectors_alike() {
-        let vectors: Value =
-            serde_json::from_str(include_str!("../../../docs/execution-vectors-5.json")).unwrap();
-        let blocks = vectors["blocks"].as_array().unwrap();
+        let vectors: [Value; 2] = [
+            include_str!("../../../docs/execution-vectors-5.json"),
+            include_str!("../../../docs/execution-vectors-7.json"),
+        ]
+        .map(|text| serde_json::from_str(text).unwrap());
+        let blocks = vectors.iter().flat_map(|vectors| vectors["blocks"].as_array().unwrap());
         let mut event_kinds = std::collections::HashSet::new();
-        for text in blocks.iter().flat_map(|block| block["receipts"].as_array().unwrap()) {
+        for text in blocks.flat_map(|block| block["receipts"].as_array().unwrap()) {
             let bytes = hex::decode(text.as_str().unwrap()).unwrap();
             let receipt = Receipt::decode(&bytes).unwrap();
             let events: Value = receipt.iter_events().map(encode_event).collect();
@@ -315,6 +334,6 @@ mod tests {
             assert_eq!(actual, serde_json::from_value(expected).unwrap());
             event_kinds.extend(actual.events.iter().map(std::mem::discriminant));
         }
-        assert_eq!(event_kinds.len(), 22);
+        assert_eq!(event_kinds.len(), 34);
     }
 }

@@ -3,10 +3,10 @@
 use mesa_auditor::transaction::TransactionView;
 use mesa_auditor::{Event, Receipt};
 
-const TRANSFER_BATCH_TAG: u8 = 32;
-const ATOMIC_BATCH_TAG: u8 = 33;
+pub(crate) const TRANSFER_BATCH_TAG: u8 = 32;
+pub(crate) const ATOMIC_BATCH_TAG: u8 = 33;
 
-/// Returns the index in `view.list_parts()` of the cause of each event. A batch's fee has none.
+/// Returns the index in `view.list_parts()` of the cause of each event. A batch's fee and its log's events have none.
 pub(crate) fn list_part_indexes(view: &TransactionView, receipt: &Receipt) -> Vec<Option<usize>> {
     let mut current_index = 0;
     let indexes = receipt.iter_events().map(|event| match (view.instruction_tag, event) {
@@ -15,6 +15,7 @@ pub(crate) fn list_part_indexes(view: &TransactionView, receipt: &Receipt) -> Ve
             current_index += 1;
             Some(current_index - 1)
         }
+        (TRANSFER_BATCH_TAG, Event::PaymentRecorded { .. } | Event::PaymentRepeated { .. }) => None,
         (_, Event::InstructionStarted { index }) => {
             current_index = index.into();
             Some(current_index)

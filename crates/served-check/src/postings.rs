@@ -6,7 +6,7 @@ use mesa_auditor::{Event, Receipt};
 use serde::Serialize;
 
 use crate::endings::{Execution, VerifiedReceipts};
-use crate::parts::list_part_indexes;
+use crate::parts::{TRANSFER_BATCH_TAG, list_part_indexes};
 use crate::records::{Text, compare_serialized, get_posting};
 use crate::reference::Reference;
 use crate::verdict::{ensure_correct, require_known};
@@ -36,6 +36,8 @@ pub(crate) struct ExpectedPosting {
     balance: Text<u64>,
     counterparty: Option<u32>,
     reference: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    payment_id: Option<String>,
 }
 
 /// Returns the rows of `execution` for the selected accounts, or `None` if `find_owner` lacks one that they name.
@@ -63,7 +65,10 @@ pub(crate) fn list_postings(
         let is_payment = part.is_some_and(|(instruction, _)| {
             matches!(
                 instruction,
-                Instruction::Transfer { .. } | Instruction::Settle { .. } | Instruction::CaptureHold { .. }
+                Instruction::Transfer { .. }
+                    | Instruction::Settle { .. }
+                    | Instruction::CaptureHold { .. }
+                    | Instruction::AcceptHold { .. }
             )
         });
         let counterparty = match neighbors {
@@ -78,6 +83,13 @@ pub(crate) fn list_postings(
                 .map(|transaction| transaction.sender.wallet),
             _ => None,
         };
+        let payment = view.as_ref().zip(parts.as_ref()).filter(|_| !matches!(event, Event::Fee(_))).and_then(
+            |(view, (_, indexes))| {
+                let position =
+                    if view.instruction_tag == TRANSFER_BATCH_TAG { indexes[event_index]? } else { 0 };
+                view.transaction.get_payments().get(position)
+            },
+        );
         let AuditedOwner { account, wallet, asset } = find_owner(posting.account)?;
         rows.push(ExpectedPosting {
             height,
@@ -93,6 +105,7 @@ pub(crate) fn list_postings(
             balance: Text(posting.balance),
             counterparty,
             reference: String::from_utf8_lossy(part.map_or(&[], |(_, reference)| reference)).into(),
+            payment_id: payment.map(|payment| hex::encode(payment.id)),
         });
     }
     Some(rows)

@@ -93,6 +93,15 @@ pub(crate) enum ExpectedEvent {
         order: ExpectedOrder,
         remaining: Text<u64>,
     },
+    #[serde(rename_all = "camelCase")]
+    Recorded {
+        r#type: &'static str,
+        wallet: u32,
+        index: u64,
+        payment_id: String,
+        terms_hash: String,
+        code: Option<&'static str>,
+    },
     /// Its fields are not in the server's order, so a record that has one takes the slow comparison.
     Other(Value),
 }
@@ -112,6 +121,14 @@ impl From<Event> for ExpectedEvent {
             Event::OrderReduced { order, remaining } => {
                 Self::Reduction { r#type: "order_reduced", order: order.into(), remaining: Text(remaining) }
             }
+            Event::PaymentRecorded { wallet, index, payment_id, terms_hash, code } => Self::Recorded {
+                r#type: "payment_recorded",
+                wallet,
+                index,
+                payment_id: hex::encode(payment_id),
+                terms_hash: hex::encode(terms_hash),
+                code: get_code_name(code),
+            },
             _ => Self::Other(encode_event(event)),
         }
     }
@@ -138,7 +155,9 @@ pub(crate) struct ExpectedRecord<'a> {
     commitment: Option<mesa_api::Commitment>,
     wallet: Option<u32>,
     nonce: Option<u64>,
-    /// `Some(None)` requires that it is null or absent.
+    /// `Some(None)` requires that it is null or absent, as in `sponsor`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    sequence: Option<Option<String>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     sponsor: Option<Option<u32>>,
     reference: String,
@@ -160,6 +179,9 @@ impl<'a> ExpectedRecord<'a> {
             commitment: None,
             wallet: transaction.map(|transaction| transaction.sender.wallet),
             nonce: transaction.map(|transaction| transaction.nonce),
+            sequence: Some(
+                transaction.and_then(|transaction| Some(hex::encode(transaction.find_sequence()?.name))),
+            ),
             sponsor: Some(sponsored.map(|transaction| transaction.cosigners[0].wallet)),
             reference: String::from_utf8_lossy(view.as_ref().map_or(&[], |view| view.reference)).into(),
             transaction: Text(Base64Display::new(entry, &BASE64_STANDARD)),
@@ -175,11 +197,12 @@ impl<'a> ExpectedRecord<'a> {
     /// Compares the JSON of `actual` with this record's.
     pub fn compare_record(mut self, actual: &mesa_api::TransactionRecord) -> CheckResult {
         (self.timestamp_ms, self.commitment) = (Some(actual.timestamp_ms), Some(actual.commitment));
-        let sponsor = self.sponsor;
-        self.sponsor = sponsor.filter(Option::is_some);
+        let (sequence, sponsor) = (self.sequence.clone(), self.sponsor);
+        (self.sequence, self.sponsor) =
+            (self.sequence.filter(Option::is_some), sponsor.filter(Option::is_some));
         match has_same_tokens(actual, &self) {
             true => Ok(()),
-            false => compare_json("record", &json!(actual), &json!(Self { sponsor, ..self })),
+            false => compare_json("record", &json!(actual), &json!(Self { sequence, sponsor, ..self })),
         }
     }
 }

@@ -20,6 +20,7 @@ use serde_json::json;
 
 use crate::block::AuditedBlock;
 use crate::expected::encode_seat;
+use crate::extensions::ExtensionTables;
 use crate::messages::check_finality;
 use crate::postings::AuditedOwner;
 use crate::record_sums::{Group, LoadedSums, RecordSource, RecordSums, SummedRecord};
@@ -56,6 +57,7 @@ struct Base {
     id_hashes: Vec<VecDeque<u64>>,
     /// Keyed by market and wallet.
     seats: HashMap<(u32, u32), Seat>,
+    extensions: ExtensionTables,
 }
 
 impl Base {
@@ -169,7 +171,16 @@ impl Reference {
         Arc::new(Self {
             chain_id: head.chain_id,
             hasher,
-            base: Base { head, wallets, accounts, trade_sequences, id_hashes, seats }.into(),
+            base: Base {
+                head,
+                wallets,
+                accounts,
+                trade_sequences,
+                id_hashes,
+                seats,
+                extensions: ExtensionTables::new(auditor),
+            }
+            .into(),
             source,
             blocks: Mutex::default(),
             write_heights: (0..WRITE_HEIGHT_COUNT).map(|_| 0.into()).collect(),
@@ -210,6 +221,7 @@ impl Reference {
             let mut base = self.base.write();
             base.insert_id_hashes(id_hashes);
             base.head = block.head;
+            base.extensions.apply_block(block);
             for changes in block.get_state().iter().flat_map(|state| state.result.iter_changes()) {
                 match changes.table {
                     Table::Accounts => base.accounts.apply_changes(changes),
@@ -251,6 +263,20 @@ impl Reference {
         let tip_height = blocks.back().map_or(base.head.height, |tip| tip.head.height);
         let is_retained = (base.head.height..=tip_height).contains(&height);
         require_known(is_retained.then(|| value.unwrap_or_else(|| read_base(&base))))
+    }
+
+    /// Like [`Self::find_value`], for the extension tables.
+    pub(crate) fn find_extension<T>(
+        &self,
+        height: u64,
+        find_in_block: impl Fn(&AuditedBlock) -> Option<T>,
+        read_base: impl FnOnce(&ExtensionTables) -> T,
+    ) -> CheckResult<T> {
+        self.find_value(height, find_in_block, |base| read_base(&base.extensions))
+    }
+
+    pub(crate) fn read_base_extensions<T>(&self, read: impl FnOnce(&ExtensionTables) -> T) -> T {
+        read(&self.base.read().extensions)
     }
 
     /// Returns the auditor's record `id` at `height`, or `None` if it does not exist there.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytemuck::Pod;
 use mesa_auditor::Table;
-use mesa_auditor::records::{Account, Hold, NONE, Policy, TradeSequence, Wallet};
+use mesa_auditor::records::{Account, Hold, HoldTerms, NONE, Policy, TradeSequence, Wallet};
 
 use crate::block::{AuditedBlock, BlockState};
 use crate::feed::{ObservedBlock, SmallTables};
@@ -65,14 +65,7 @@ impl Window {
             {
                 let changed_tables = state.result.iter_changes().map(|changes| changes.table);
                 for table in changed_tables.filter(|table| {
-                    !matches!(
-                        table,
-                        Table::Wallets
-                            | Table::Accounts
-                            | Table::Holds
-                            | Table::Policies
-                            | Table::TradeSequences
-                    )
+                    matches!(table, Table::Assets | Table::Markets | Table::Seats(_) | Table::Orders(_))
                 }) {
                     apply_changes(tables.entry(table).or_default(), table, state);
                 }
@@ -195,6 +188,20 @@ impl Window {
             let mut sequences =
                 changes.iter_records().map(|(_, _, after)| bytemuck::pod_read_unaligned(after));
             sequences.find(|sequence: &TradeSequence| sequence.wallet == wallet)
+        })
+    }
+
+    /// Returns `None` unless a retained block placed `hold` with its terms.
+    pub fn find_terms_hash(&self, hold: &Hold) -> Option<[u8; 20]> {
+        self.blocks.iter().rev().find_map(|block| {
+            let result = &block.get_state()?.result;
+            let find_changes = |table| result.iter_changes().find(|changes| changes.table == table);
+            let (terms, holds) = (find_changes(Table::HoldTerms)?, find_changes(Table::Holds)?);
+            terms.iter_records().find_map(|(_, _, after)| {
+                let terms: HoldTerms = bytemuck::pod_read_unaligned(after);
+                (holds.find_record(terms.hold.checked_sub(1)?)?.1 == bytemuck::bytes_of(hold))
+                    .then_some(terms.terms_hash)
+            })
         })
     }
 

@@ -263,8 +263,8 @@ pub fn is_status_valid(
     match status {
         TransactionStatus::Executed(record) => is_executed && record.receipt.id == key.id,
         TransactionStatus::Superseded => is_consumed && !is_executed,
-        TransactionStatus::Expired => !is_executed && call.context.slot >= key.expiry_slot,
-        _ => !is_consumed && call.context.slot <= key.expiry_slot,
+        TransactionStatus::Expired => !is_executed && call.context.slot >= key.expiry.get_last_slot(),
+        _ => !is_consumed && call.context.slot <= key.expiry.get_last_slot(),
     }
 }
 

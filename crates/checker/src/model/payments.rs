@@ -62,7 +62,15 @@ impl State {
         require_condition(account.wallet == body.envelope.wallet, Code::NotAuthorized)?;
         require_condition(is_expiry_permitted, Code::InvalidParameter)?;
         account.held += amount;
-        self.holds.push(HoldInfo { from, to, hold_id, amount, expiry_slot, deadline_ms: None });
+        self.holds.push(HoldInfo {
+            from,
+            to,
+            hold_id,
+            amount,
+            expiry_slot,
+            deadline_ms: None,
+            terms_hash: None,
+        });
         self.events.push(EventInfo::HoldPlaced { from, to, hold_id, amount, expiry_slot });
         Ok(())
     }

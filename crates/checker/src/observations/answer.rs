@@ -74,13 +74,7 @@ fn decode_lookup_key(chain_id: &ChainId, params: &Value) -> anyhow::Result<Trans
     let LookUpTransaction { key, transaction } = Deserialize::deserialize(params)?;
     let Some(bytes) = transaction else { return key.context("the call has neither key nor transaction") };
     let transaction = Transaction::decode(&bytes.0)?;
-    let (id, envelope) = (transaction.compute_id(chain_id), transaction.body.envelope);
-    Ok(TransactionKey {
-        id,
-        wallet: envelope.wallet,
-        nonce: envelope.nonce,
-        expiry_slot: envelope.expiry.get_last_slot(),
-    })
+    Ok(TransactionKey::new(transaction.compute_id(chain_id), transaction.get_summary()))
 }
 
 pub fn compute_ids(chain_id: &ChainId, transactions: &[Base64]) -> anyhow::Result<Vec<TransactionId>> {

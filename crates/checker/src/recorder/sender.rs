@@ -65,8 +65,10 @@ impl Signer {
         });
         let (envelope, bytes) = (body.envelope, Base64(bytes.into()));
         transport.record_entry(Entry::Signed { transaction: bytes.clone(), defect }).await;
-        let (wallet, nonce, expiry_slot) = (envelope.wallet, envelope.nonce, envelope.expiry.get_last_slot());
-        SignedTransaction { key: TransactionKey { id, wallet, nonce, expiry_slot }, bytes }
+        SignedTransaction {
+            key: TransactionKey::new(id, mesa_types::TransactionSummary::from_permanent(envelope)),
+            bytes,
+        }
     }
 }
 

@@ -217,6 +217,8 @@ pub async fn run_setup(
                     nonce: 0,
                     accounts: Vec::new(),
                     policy: None,
+                    requires_acceptance: false,
+                    is_registrar: false,
                 });
             }
             (EventInfo::AssetCreated { asset }, _) => assets.push(asset),

@@ -109,7 +109,7 @@ impl<'a> OwnTransactions<'a> {
                 && self.legs.contains(&(from, to, amount))
             {
                 self.holds.push((
-                    HoldInfo { from, to, hold_id, amount, expiry_slot, deadline_ms: None },
+                    HoldInfo { from, to, hold_id, amount, expiry_slot, deadline_ms: None, terms_hash: None },
                     record.clone(),
                 ));
             }

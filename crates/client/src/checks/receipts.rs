@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use mesa_api::{BalanceEvent, EventInfo, OrderEvent, TransactionRecord};
 use mesa_types::hold::FIRST_PAYMENT_HOLD_ID;
 use mesa_types::receipt::HoldCloseReason;
+use mesa_types::temporary_sequence::SequenceName;
 use mesa_types::{
     AccountId, ChainId, Code, Envelope, Funding, Instruction, Leg, MarketId, Quote, Side, Slot, TermsHash,
     TimeInForce, Transaction, TransactionBody, WalletId,
@@ -41,8 +42,8 @@ pub(crate) fn check_record(chain_id: &ChainId, record: &TransactionRecord) -> Re
         );
     }
     require!(
-        record.credit_references.is_empty(),
-        "the record of {id} has a transaction and creditReferences"
+        record.credit_references.is_empty() && record.credit_payment_ids.is_empty(),
+        "the record of {id} has a transaction and creditReferences or creditPaymentIds"
     );
     let (computed_id, envelope) = peek_transaction(chain_id, &record.transaction.0).ok_or_else(|| {
         ClientError::InvalidResponse(format!("the record of {id} has a truncated transaction"))
@@ -54,7 +55,13 @@ pub(crate) fn check_record(chain_id: &ChainId, record: &TransactionRecord) -> Re
         (Some(envelope.wallet), Some(envelope.nonce)),
     )?;
     let transaction = Transaction::decode(&record.transaction.0).ok();
-    if let Some(Transaction { body, body_bytes, .. }) = &transaction {
+    if let Some(transaction @ Transaction { body, body_bytes, .. }) = &transaction {
+        require_equal("sequence", record.sequence, get_sequence_name(transaction))?;
+        require!(
+            body.get_expiry().get_deadline_ms().is_none_or(|deadline_ms| record.timestamp_ms < deadline_ms),
+            "transaction {id} ran at block time {}, expected a time before its deadline",
+            record.timestamp_ms
+        );
         require!(body.encode() == *body_bytes, "transaction {id} differs after decoding");
         require_equal("sponsor", record.sponsor, body.is_sponsored.then(|| body.get_fee_payer()))?;
         // `findTransactions` gives a batch the reference by which it was found.
@@ -93,11 +100,19 @@ pub(crate) fn check_record(chain_id: &ChainId, record: &TransactionRecord) -> Re
     );
     let effects: Vec<_> = effects.iter().copied().filter(|event| *event != EventInfo::Unknown).collect();
     require!(
-        body.is_none_or(|body| matches_payment_ids(body, code, &effects)),
+        match record.is_log_hidden {
+            true => !effects.iter().any(is_log_event),
+            false => body.is_none_or(|body| matches_payment_ids(body, code, &effects)),
+        },
         "the payment records of transaction {id} contradict its payment ids and its code {code:?}"
     );
     let recorded = effects.iter().find_map(|event| match *event {
         EventInfo::PaymentRecorded { index, terms_hash, .. } => Some((index, terms_hash)),
+        EventInfo::HoldPlaced { hold_id, .. } | EventInfo::TimedHoldPlaced { hold_id, .. }
+            if record.is_log_hidden =>
+        {
+            Some((hold_id.checked_sub(FIRST_PAYMENT_HOLD_ID)?, *body?.list_terms_hashes().first()?))
+        }
         _ => None,
     });
     let effects = Vec::from_iter(effects.into_iter().filter(|event| !is_log_event(event)));
@@ -121,6 +136,10 @@ pub(crate) fn check_record(chain_id: &ChainId, record: &TransactionRecord) -> Re
         "the events of transaction {id} contradict its instruction and its code {code:?}"
     );
     Ok(())
+}
+
+fn get_sequence_name(transaction: &Transaction<'_>) -> Option<SequenceName> {
+    mesa_api::TransactionKey::new(Default::default(), transaction.get_summary()).sequence
 }
 
 /// Whether each balance follows from the account's previous one in `events`.
@@ -470,9 +489,14 @@ mod tests {
                         nonce: Some(body.envelope.nonce),
                         sponsor: Transaction::peek_sponsor(&entry),
                         reference: String::from_utf8_lossy(body.instruction.get_reference()).into(),
+                        sequence: Transaction::decode(&entry)
+                            .ok()
+                            .and_then(|transaction| get_sequence_name(&transaction)),
                         transaction: Base64(entry),
                         receipt,
                         credit_references: Vec::new(),
+                        credit_payment_ids: Vec::new(),
+                        is_log_hidden: false,
                         original: None,
                     });
                 }

@@ -8,7 +8,7 @@ use mesa_api::{
     Context, ErrorCode, EventInfo, ReadOptions, Receipt, Response, TransactionKey, TransactionRecord,
     TransactionStatus,
 };
-use mesa_types::{Code, Envelope};
+use mesa_types::{Code, Envelope, TransactionSummary};
 
 use crate::checks::{check_response, require};
 use crate::{Client, ClientError, Connection, Outcome, SignedTransaction};
@@ -30,9 +30,11 @@ fn is_part_of_batch(shown: &Receipt, whole: &Receipt) -> bool {
 }
 
 pub(crate) fn build_key(transaction: &SignedTransaction) -> TransactionKey {
-    let Envelope { wallet, nonce, expiry, .. } = transaction.envelope;
-    let expiry_slot = expiry.get_last_slot();
-    TransactionKey { id: transaction.id, wallet, nonce, expiry_slot }
+    let summary = TransactionSummary::peek(&transaction.bytes);
+    TransactionKey::new(
+        transaction.id,
+        summary.unwrap_or(TransactionSummary::from_permanent(transaction.envelope)),
+    )
 }
 
 impl Client {

@@ -3,8 +3,10 @@
 //! Any answer that differs between a consumed and a free nonce reveals the count by a binary search. So a reader of
 //! another wallet gets a record or a hold that concerns it, and in every other case, errors included, the same refusal.
 
-use mesa_api::methods::{GetHold, GetTransactionByNonce, GetTransactionStatuses, LookUpTransaction};
-use mesa_api::{Method, RpcError, TransactionKey, TransactionStatus};
+use mesa_api::methods::{
+    GetHold, GetPayments, GetTransactionByNonce, GetTransactionStatuses, LookUpTransaction,
+};
+use mesa_api::{Method, PaymentInfo, PaymentStatus, RpcError, TransactionKey, TransactionStatus};
 use mesa_crypto::SignatureCheck;
 use mesa_storage::ReadLevel;
 use mesa_types::{SigningDomain, Transaction, WalletId};
@@ -14,7 +16,7 @@ use super::viewer::{OWNERS, Viewer};
 use crate::Refusal;
 use crate::backend::{Backend, RpcResult};
 
-/// A read whose outcome depends on whether a nonce is consumed.
+/// A read whose outcome depends on whether a nonce or a payment id is used.
 pub(crate) trait NonceRead: Method {
     /// Whether `viewer` may get `output`, which is `None` after an error.
     fn is_visible(&self, output: Option<&Self::Output>, viewer: &Viewer<'_>) -> bool;
@@ -23,7 +25,10 @@ pub(crate) trait NonceRead: Method {
 impl Viewer<'_> {
     pub fn check_nonce_read<M: NonceRead>(&self, method: &M, output: Option<&M::Output>) -> RpcResult<()> {
         let build_error = || {
-            build_forbidden_error("a lookup by another wallet's nonce that finds nothing of yours", OWNERS)
+            build_forbidden_error(
+                "a lookup by another wallet's nonce or payment id that finds nothing of yours",
+                OWNERS,
+            )
         };
         method.is_visible(output, self).then_some(()).ok_or_else(build_error)
     }
@@ -50,7 +55,20 @@ impl NonceRead for GetTransactionByNonce {
     }
 }
 
-/// A hold's id is the nonce that placed it.
+impl NonceRead for GetPayments {
+    fn is_visible(&self, output: Option<&Self::Output>, viewer: &Viewer<'_>) -> bool {
+        // As in the history, a failed payment concerns only its sender.
+        let is_party = |payment: &PaymentInfo| {
+            payment.status != PaymentStatus::Failed
+                && payment.terms.as_ref().is_some_and(|terms| {
+                    [terms.from, terms.to].into_iter().any(|id| viewer.can_see_account(id))
+                })
+        };
+        viewer.can_see_wallet(self.wallet) || output.is_some_and(|payments| payments.iter().all(is_party))
+    }
+}
+
+/// A hold's id is the nonce or the log index that placed it.
 impl NonceRead for GetHold {
     fn is_visible(&self, output: Option<&Self::Output>, viewer: &Viewer<'_>) -> bool {
         // `read_hold` has checked the recipient of an ending.

@@ -67,6 +67,12 @@ define_rules! {
     Participants: GetRawBlocks, GetAccountProof, GetAccountListProof, GetReceiptProof;
     TokenHolders:
         FindWallets,
+        GetLimits,
+        // `nonces` has its rule.
+        GetPayments,
+        GetPaymentLog { request: |viewer, request| viewer.check_wallet(request.wallet); },
+        GetPaymentRecords { request: |viewer, request| viewer.check_wallet(request.wallet); },
+        GetTemporaryNonce { request: |viewer, request| viewer.check_wallet(request.wallet); },
         GetNonces { request: |viewer, request| request.wallets.iter().try_for_each(|wallet| viewer.check_wallet(*wallet)); },
         GetStateProof {
             // Everyone needs the proof of account 0, which has the catalog. `restrict_state_proof` masks each.
@@ -101,7 +107,11 @@ define_rules! {
             output: |viewer, page| page.items.iter_mut().try_for_each(|record| viewer.restrict_record(record));
         },
         // `nonces` has further rules for this and for the lookups by nonce and by key.
-        GetHold { output: |viewer, state| state.ending.iter_mut().try_for_each(|record| viewer.restrict_record(record)); },
+        GetHold {
+            output: |viewer, state| {
+                state.ending.iter_mut().chain(&mut state.placement).try_for_each(|record| viewer.restrict_record(record))
+            };
+        },
         GetTransaction { output: |viewer, found| found.iter_mut().try_for_each(|record| viewer.restrict_record(record)); },
         GetTransactionByNonce {
             output: |viewer, found| found.iter_mut().try_for_each(|record| viewer.restrict_record(record));

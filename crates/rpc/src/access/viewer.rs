@@ -2,8 +2,8 @@
 
 use mesa_api::methods::GetHold;
 use mesa_api::{
-    AccountInfo, BalanceEvent, EventInfo, Response, StateProofInfo, Trade, TransactionRecord, WalletInfo,
-    list_event_accounts,
+    AccountInfo, BalanceEvent, EventInfo, PaymentInfo, Response, StateProofInfo, Trade, TransactionRecord,
+    WalletInfo, list_event_accounts,
 };
 use mesa_storage::StateView;
 use mesa_types::{AccountId, FIRST_TRADE_NONCE, Instruction, Transaction, TransactionId, WalletId};
@@ -93,10 +93,10 @@ impl<'a> Viewer<'a> {
         mask_state_proof(self.backend, owner.filter(|wallet| self.can_see_wallet(*wallet)), response)
     }
 
-    /// Leaves of another wallet what a payer or a sponsor needs: its keys and its account ids.
+    /// Leaves of another wallet what a payer or a sponsor needs: its keys, its account ids and whether it requires acceptance.
     pub(super) fn restrict_wallet(&self, wallet: &mut WalletInfo) {
         if !self.can_see_wallet(wallet.id) {
-            let WalletInfo { id, key, trade_key, .. } = *wallet;
+            let WalletInfo { id, key, trade_key, requires_acceptance, .. } = *wallet;
             let mut accounts = std::mem::take(&mut wallet.accounts);
             accounts.iter_mut().for_each(|account| self.restrict_account(account));
             *wallet = WalletInfo {
@@ -108,8 +108,19 @@ impl<'a> Viewer<'a> {
                 trade_nonce: FIRST_TRADE_NONCE,
                 accounts,
                 policy: None,
+                requires_acceptance,
+                is_registrar: false,
                 is_hidden: true,
             };
+        }
+    }
+
+    /// Removes what `payments` show of the log of another `wallet`.
+    pub(crate) fn restrict_payments(&self, wallet: WalletId, payments: &mut [PaymentInfo]) {
+        if !self.can_see_wallet(wallet) {
+            for payment in payments {
+                (payment.record, payment.position, payment.retry_position) = (None, None, None);
+            }
         }
     }
 
@@ -136,9 +147,10 @@ impl<'a> Viewer<'a> {
     fn is_own_event(&self, event: &EventInfo) -> bool {
         use EventInfo::*;
         match *event {
-            WalletOpened { wallet } | SeatFrozen { wallet, .. } | WalletRecovered { wallet } => {
-                self.can_see_wallet(wallet)
-            }
+            WalletOpened { wallet }
+            | SeatFrozen { wallet, .. }
+            | WalletRecovered { wallet }
+            | RegistrarSet { wallet, .. } => self.can_see_wallet(wallet),
             OrderPlaced(order)
             | OrderCancelled(order)
             | OrderExpired(order)
@@ -157,10 +169,19 @@ impl<'a> Viewer<'a> {
             })
     }
 
-    /// Hides the other parties' balances. A block receipt has unrelated events, so it keeps only the client's.
+    /// Hides the other parties' balances and the sender's payment log. A block receipt has unrelated events, so it keeps only the client's.
     pub(super) fn hide_balances(&self, record: &mut TransactionRecord) {
         if record.wallet.is_none() {
             record.receipt.events.retain(|event| self.is_own_event(event));
+        }
+        let is_log_event = |event: &EventInfo| {
+            matches!(event, EventInfo::PaymentRecorded { .. } | EventInfo::PaymentRepeated { .. })
+        };
+        if record.receipt.events.iter().any(is_log_event)
+            && !record.wallet.is_some_and(|wallet| self.can_see_wallet(wallet))
+        {
+            record.receipt.events.retain(|event| !is_log_event(event));
+            record.is_log_hidden = true;
         }
         for event in &mut record.receipt.events {
             if let EventInfo::Fee(change) | EventInfo::Debit(change) | EventInfo::Credit(change) = event
@@ -183,8 +204,12 @@ impl<'a> Viewer<'a> {
         let (mut events, mut references) =
             (groups.next().map_or(Vec::new(), |fee| fee.events.to_vec()), Vec::new());
         let payments = body.instruction.get_payments();
-        for group in groups {
-            if let [failure @ EventInfo::PaymentFailed { index, .. }] = *group.events {
+        let payment_ids = Vec::from_iter(body.get_identity().iter_ids());
+        for (position, group) in groups.enumerate() {
+            // A payment whose id has failed its check has no record. It did not run, and may have applied earlier.
+            if let [failure @ EventInfo::PaymentFailed { index, .. }, ref log_events @ ..] = *group.events
+                && (payment_ids.is_empty() || matches!(log_events, [EventInfo::PaymentRecorded { .. }]))
+            {
                 // Clients recognize such a record by its first event, which must be a hidden fee or debit.
                 let is_shown = !events.is_empty() && self.can_see_account(payments[usize::from(index)].to);
                 events.extend(is_shown.then_some(failure));
@@ -195,7 +220,9 @@ impl<'a> Viewer<'a> {
             events.extend(group.events);
             let reference = String::from_utf8_lossy(group.reference).into_owned();
             let credits = group.events.iter().filter(|event| matches!(event, EventInfo::Credit(_)));
-            record.credit_references.extend(credits.map(|_| reference.clone()));
+            record.credit_references.extend(credits.clone().map(|_| reference.clone()));
+            let payment_id = payment_ids.get(if payments.is_empty() { 0 } else { position });
+            record.credit_payment_ids.extend(credits.filter_map(|_| payment_id));
             references.push(reference);
         }
         if !references.contains(&record.reference) {

@@ -89,7 +89,8 @@ fn append_instruction_updates(
     let mut arrival = match own_instruction {
         Some(
             &Instruction::PlaceOrder { market, quote, .. }
-            | &Instruction::PlaceExpiringOrder { market, quote, .. },
+            | &Instruction::PlaceExpiringOrder { market, quote, .. }
+            | &Instruction::PlaceTimedOrder { market, quote, .. },
         ) => {
             let Quote { client_order_id, side, price, quantity } = quote;
             Some(OrderChange { market, wallet, client_order_id, side, price, quantity })

@@ -134,13 +134,22 @@ impl<'a> AccountCache<'a> {
     ) -> RpcResult<()> {
         let body = std::cell::LazyCell::new(|| Some(Transaction::decode(execution.entry).ok()?.body));
         let (mut events, mut previous) = ((0..).zip(receipt.iter_events()).peekable(), None);
-        // For a batch, the instruction and the reference of each event.
+        // For a batch, the instruction, the reference and the payment's index of each event.
+        let payment_ids = std::cell::LazyCell::new(|| {
+            Vec::from_iter(body.iter().flat_map(|body| body.get_identity().iter_ids()))
+        });
         let batch_events = std::cell::LazyCell::new(|| Vec::from_iter(receipt.iter_events()));
         let causes = std::cell::LazyCell::new(|| match body.as_ref().map(|body| &body.instruction) {
             Some(batch @ (Instruction::TransferBatch { .. } | Instruction::AtomicBatch(_))) => batch
                 .split_events(&batch_events[..])
-                .flat_map(|group| {
-                    std::iter::repeat_n((group.instruction, group.reference), group.events.len())
+                .enumerate()
+                .flat_map(|(position, group)| {
+                    // The first group is the fee.
+                    let payment_index = position.min(batch.get_payments().len()).saturating_sub(1);
+                    std::iter::repeat_n(
+                        ((group.instruction, group.reference), payment_index),
+                        group.events.len(),
+                    )
                 })
                 .collect(),
             _ => Vec::new(),
@@ -157,7 +166,8 @@ impl<'a> AccountCache<'a> {
                 continue;
             }
             let own_cause = body.as_ref().map(|body| (&body.instruction, body.instruction.get_reference()));
-            let (instruction, reference) = causes.get(event_index as usize).copied().or(own_cause).unzip();
+            let (batch_cause, payment_index) = causes.get(event_index as usize).copied().unzip();
+            let (instruction, reference) = batch_cause.or(own_cause).unzip();
             let counterparty = match (instruction, other_event) {
                 (
                     Some(
@@ -165,6 +175,7 @@ impl<'a> AccountCache<'a> {
                         | Instruction::Settle { .. }
                         | Instruction::TransferBatch { .. }
                         | Instruction::CaptureHoldPart { .. }
+                        | Instruction::AcceptHold { .. }
                         | Instruction::CaptureHold { .. }
                         | Instruction::CaptureHoldWithReference { .. },
                     ),
@@ -190,6 +201,10 @@ impl<'a> AccountCache<'a> {
                 balance: change.balance,
                 counterparty,
                 reference: String::from_utf8_lossy(reference.unwrap_or_default()).into(),
+                payment_id: payment_ids
+                    .get(payment_index.unwrap_or(0))
+                    .copied()
+                    .filter(|_| kind != PostingKind::Fee),
             });
         }
         Ok(())

@@ -119,6 +119,7 @@ fn confirm_activity(fixture: &Fixture) -> Vec<(&'static str, Value)> {
                 "getAssets",
                 "getMarkets",
                 "getValidators",
+                "getLimits",
             ],
             json!({}),
         ),
@@ -136,7 +137,10 @@ fn confirm_activity(fixture: &Fixture) -> Vec<(&'static str, Value)> {
         (&["getHistory", "getAccountProof", "getStateProof"], json!({"account": leg.from})),
         (&["getAccountProof", "getStateProof"], json!({"account": 0})),
         (&["getAccountListProof"], json!({"wallets": [OWNER], "asset": 1})),
-        (&["getWallet", "getFills"], json!({"wallet": OWNER})),
+        (&["getWallet", "getFills", "getPaymentLog"], json!({"wallet": OWNER})),
+        (&["getPaymentRecords"], json!({"wallet": OWNER, "firstIndex": 0})),
+        (&["getPayments"], json!({"wallet": OWNER, "paymentIds": [PaymentId::ZERO]})),
+        (&["getTemporaryNonce"], json!({"wallet": OWNER, "sequence": "00".repeat(16)})),
         (&["getTransaction", "getReceiptProof"], json!({"id": key.id})),
         (&["getTransaction", "getReceiptProof"], json!({"id": probe_key.id})),
         (&["getRawBlocks", "getHeaders"], json!({"firstHeight": 1})),
@@ -224,7 +228,8 @@ async fn list_disclosures(fixture: &Fixture, requests: &[(&str, Value)], wallet:
             vec![fixture.run_with_blocks(call_method(&mut socket, method, params.clone())).await];
         let error_name = get_error_name(&messages[0]);
         assert!(
-            ["", "unauthorized", "forbidden"].contains(&error_name) || *method == "getSignedHeight",
+            ["", "unauthorized", "forbidden"].contains(&error_name)
+                || ["getSignedHeight", "getPaymentRecords"].contains(method),
             "{request:?}: {messages:?}"
         );
         if let Some(height) =
@@ -529,7 +534,7 @@ async fn lookup_with_a_wrong_key_does_not_name_the_sender() {
     let transfer = fixture.sign_transfer(OWNER, 0, 5);
     let key = mesa_api::TransactionKey {
         wallet: WalletId(PAYEE),
-        expiry_slot: Slot(1),
+        expiry: Slot(1).into(),
         ..fixture.compute_key(&transfer)
     };
     fixture.chain.confirm_block(&[transfer]);

@@ -52,7 +52,8 @@ async fn executed_transaction_with_a_mistyped_key_is_not_superseded_or_expired()
     let batch = [fixture.sign_transfer(1, 0, 5), fixture.sign_transfer(1, 1, 5)];
     fixture.chain.confirm_block(&batch);
     let key = fixture.compute_key(&batch[0]);
-    for key in [TransactionKey { nonce: 1, ..key }, TransactionKey { nonce: 2, expiry_slot: Slot(1), ..key }]
+    for key in
+        [TransactionKey { nonce: 1, ..key }, TransactionKey { nonce: 2, expiry: Slot(1).into(), ..key }]
     {
         let response =
             fixture.call_json("lookUpTransaction", json!({ "key": key, "commitment": "confirmed" })).await;
@@ -311,7 +312,7 @@ async fn executed_transaction_passes_with_no_other_ending() {
         )
     };
     // Neither the passed expiry slot nor another wallet's transaction is evidence of another ending.
-    assert!(reference.audit_nonce(submission, context).unwrap().is_none());
+    assert!(reference.audit_nonce(submission, context, 0).unwrap().is_none());
     assert!(audit_entry(1).is_err());
 
     let (audits, id) = ([audit_entry(0).unwrap()], submission.get_key().id);
@@ -337,7 +338,7 @@ async fn executed_transaction_passes_with_no_other_ending() {
 
     // Nor does a transaction expire before its signed slot.
     let open = reference.decode_submission(0, &fixture.sign_transfer(3, 0, 5)).unwrap();
-    let audit = reference.audit_nonce(open, context).unwrap();
+    let audit = reference.audit_nonce(open, context, 0).unwrap();
     assert!(
         reference
             .check_status(context, Some(open.get_key().id), &TransactionStatus::Expired, audit.as_ref())
@@ -470,7 +471,7 @@ async fn outcome_passes_only_in_its_own_stream() {
         reference.decode_submission(9, &fixture.sign_envelope(envelope, Instruction::Noop)).unwrap();
     let slot = fixture.chain.store_block(&[]).block.get_header().slot;
     let context = Context { slot, height: 1, commitment: Commitment::Confirmed };
-    let audits = [reference.audit_nonce(submission.with_stream_id(1), context).unwrap().unwrap()];
+    let audits = [reference.audit_nonce(submission.with_stream_id(1), context, 0).unwrap().unwrap()];
     let expired_ids = vec![submission.get_key().id.into()];
     let outcomes = BlockOutcomes { slot, height: 1, expired: vec![9], expired_ids, ..Default::default() };
     assert_eq!(

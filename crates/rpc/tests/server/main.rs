@@ -12,6 +12,7 @@ mod fairness;
 mod feeds;
 mod isolation;
 mod overload;
+mod payments;
 mod private_nonces;
 mod protocol;
 mod read_budgets;

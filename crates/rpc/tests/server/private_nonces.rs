@@ -40,8 +40,13 @@ async fn list_answers(reader: u32, is_active: bool, unavailable: Option<Unavaila
         ("getHold", json!({"from": leg.from, "holdId": 1})),
     ];
     for expiry_slot in [Slot(1), Slot(100_000)] {
-        let key =
-            TransactionKey { id: TransactionId([7; 32]), wallet: WalletId(OWNER), nonce: 1, expiry_slot };
+        let key = TransactionKey {
+            id: TransactionId([7; 32]),
+            wallet: WalletId(OWNER),
+            nonce: 1,
+            expiry: expiry_slot.into(),
+            sequence: None,
+        };
         requests.push(("getTransactionStatuses", json!({"transactions": [key]})));
         requests.push(("lookUpTransaction", json!({"key": key})));
     }

@@ -64,6 +64,10 @@ async fn every_method_and_notification_conforms_to_the_openrpc_document() {
     // `getFills` needs this version.
     fixture.chain.controls.lock().rules_version = Some(3);
     fixture.chain.confirm_block(&batch);
+    let ledger = crate::payments::Ledger::new(fixture);
+    ledger.run_instruction(1, crate::payments::build_reservation(1, 1));
+    ledger.run_payment(build_transfer(1, 5), [0]);
+    let (fixture, payment_ids) = (ledger.fixture, [0, 1].map(crate::payments::build_id));
     fixture.confirm_empty_blocks(ROOT_DEPTH);
     let (key, transactions) = (fixture.compute_key(&batch[0]), encode_all(&batch));
     let build_subscription = |number: u32, topic: Value| {
@@ -117,6 +121,11 @@ async fn every_method_and_notification_conforms_to_the_openrpc_document() {
         ("getStateProof", json!({ "account": 0, "commitment": "confirmed" })),
         ("getHeaders", json!({ "firstHeight": 1, "limit": 2 })),
         ("getPostings", json!({ "afterHeight": 0, "asset": 1 })),
+        ("getLimits", json!({})),
+        ("getPaymentLog", json!({ "wallet": 1 })),
+        ("getPaymentRecords", json!({ "wallet": 1, "firstIndex": 0, "limit": 5 })),
+        ("getPayments", json!({ "wallet": 1, "paymentIds": payment_ids })),
+        ("getTemporaryNonce", json!({ "wallet": 1, "sequence": "00".repeat(16) })),
         ("getChallenge", json!({})),
         ("authenticate", json!({ "tokens": [] })),
         build_subscription(0, json!({ "type": "postings" })),

@@ -198,9 +198,7 @@ impl Fixture {
 
     pub fn compute_key(&self, bytes: &[u8]) -> TransactionKey {
         let transaction = Transaction::decode(bytes).unwrap();
-        let Envelope { wallet, nonce, expiry, .. } = transaction.body.envelope;
-        let expiry_slot = expiry.get_last_slot();
-        TransactionKey { id: transaction.compute_id(&self.chain.chain_id), wallet, nonce, expiry_slot }
+        TransactionKey::new(transaction.compute_id(&self.chain.chain_id), transaction.get_summary())
     }
 
     pub fn confirm_empty_blocks(&self, count: u64) {

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use super::history::FIRST_INDEXED_RULES_VERSION;
 use crate::block::AuditedBlock;
-use crate::expected::encode_hold;
+use crate::expected::encode_live_hold;
 use crate::session::{Session, View};
 use crate::targets::select_events;
 use crate::verdict::{
@@ -40,7 +40,11 @@ pub(crate) fn check_placed_hold(session: &mut Session, view: View, from: u32, ho
     let answer = session.read_state::<GetHold>(view, json!({"from": from, "holdId": hold_id}))?;
     let mut holds = require_known(session.window.iter_live_holds(answer.height))?;
     if let Some(hold) = holds.find(|hold| (hold.get_from(), hold.hold_id) == (from, hold_id)) {
-        return compare_json("value", &answer.value, &json!({"hold": encode_hold(&hold), "ending": null}));
+        return compare_json(
+            "value",
+            &answer.value,
+            &json!({"hold": encode_live_hold(&hold, &session.window), "ending": null}),
+        );
     }
     compare_json("value.hold", &answer.value["hold"], &Value::Null)?;
     let ending = &answer.value["ending"];

@@ -7,6 +7,7 @@ pub(crate) mod blocks;
 pub(crate) mod genesis_balances;
 pub(crate) mod history;
 pub(crate) mod lookups;
+pub(crate) mod payments;
 pub(crate) mod postings;
 pub(crate) mod proofs;
 pub(crate) mod state;

@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use super::history::FIRST_INDEXED_RULES_VERSION;
 use super::lookups::check_placed_hold;
 use crate::expected::{
-    encode_account, encode_asset, encode_book, encode_hold, encode_market, encode_order, encode_seat,
+    encode_account, encode_asset, encode_book, encode_live_hold, encode_market, encode_order, encode_seat,
 };
 use crate::session::{Answer, Session, View};
 use crate::targets::Targets;
@@ -145,13 +145,16 @@ fn check_wallet(session: &mut Session, view: View, id: u32) -> CheckResult {
     let trade_key = (wallet.trade_key != [0; 32]).then(|| hex::encode(wallet.trade_key));
     let mut expected =
         json!({"id": id, "key": hex::encode(wallet.key), "tradeKey": trade_key, "nonce": wallet.nonce});
-    match wallet.policy.checked_sub(1).map(|index| session.window.find_policy(index, answer.height)) {
-        Some(None) => {}
-        Some(Some(policy)) if policy.threshold > 0 => {
-            expected["policy"] = json!({"guardians": policy.guardians[..policy.guardian_count.into()],
-                "threshold": policy.threshold, "requiresApproval": policy.requires_approval != 0});
-        }
-        _ => expected["policy"] = Value::Null,
+    let policy = wallet.policy.checked_sub(1).map(|index| session.window.find_policy(index, answer.height));
+    if let Some(policy) = policy.unwrap_or(Some(bytemuck::Zeroable::zeroed())) {
+        expected["policy"] = (policy.threshold > 0)
+            .then(|| {
+                json!({"guardians": policy.guardians[..policy.guardian_count.into()],
+            "threshold": policy.threshold, "requiresApproval": policy.requires_approval != 0})
+            })
+            .into();
+        expected["requiresAcceptance"] = policy.requires_acceptance().then_some(true).into();
+        expected["isRegistrar"] = policy.is_registrar().then_some(true).into();
     }
     if let Some(sequence) = session.window.find_trade_sequence(id, answer.height) {
         expected["tradeNonce"] = Some(sequence.nonce).filter(|nonce| *nonce > TRADE_NONCES.start).into();
@@ -234,7 +237,11 @@ fn check_holds(session: &mut Session, view: View, account: u32) -> CheckResult {
         if !cursor.is_null() {
             holds.truncate(read_list(&answer.value, "items")?.len());
         }
-        compare_json("items", &answer.value["items"], &holds.iter().map(encode_hold).collect())?;
+        compare_json(
+            "items",
+            &answer.value["items"],
+            &holds.iter().map(|hold| encode_live_hold(hold, &session.window)).collect(),
+        )?;
         if let Some(hold) = holds.choose(&mut rand::rng())
             && session
                 .window

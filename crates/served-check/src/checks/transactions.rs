@@ -47,12 +47,14 @@ pub(crate) fn check_lookups(
             .read_value::<GetTransaction>(view, json!({"id": id}))
             .and_then(|answer| compare_json("value", &answer.value, &encode_record(answer.height))),
     )?;
-    let params = json!({"wallet": wallet, "nonce": nonce});
-    allow_inconclusive(
-        session
-            .read_value::<GetTransactionByNonce>(view, params)
-            .and_then(|answer| compare_json("value", &answer.value, &encode_record(answer.height))),
-    )?;
+    if transaction.find_sequence().is_none() {
+        let params = json!({"wallet": wallet, "nonce": nonce});
+        allow_inconclusive(
+            session
+                .read_value::<GetTransactionByNonce>(view, params)
+                .and_then(|answer| compare_json("value", &answer.value, &encode_record(answer.height))),
+        )?;
+    }
     let params = json!({"transaction": encode_base64(block.get_entry(index))});
     allow_inconclusive(session.read_value::<LookUpTransaction>(view, params).and_then(|answer| {
         compare_json("id", &answer.value["id"], &id.as_str().into())?;

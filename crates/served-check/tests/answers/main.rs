@@ -182,9 +182,11 @@ impl Mutations {
         };
         let mut fields = Vec::new();
         list_fields(message.pointer(pointer).unwrap_or(&Value::Null), name, pointer, &mut fields);
-        // One function compares the records of all methods, and these two rarely return one with every optional field.
+        // One function compares the records of all methods, and these rarely return one with every optional field.
         let is_record_field = |name: &str| {
-            name.starts_with("getFills.value.items[].") || name.starts_with("getHold.value.ending.")
+            ["getFills.value.items[].", "getHold.value.ending.", "getHold.value.placement."]
+                .iter()
+                .any(|prefix| name.starts_with(prefix))
         };
         fields.retain(|(name, _)| !is_record_field(name) || name.ends_with(".entryIndex"));
         self.seen.extend(fields.iter().map(|(name, _)| name.clone()));

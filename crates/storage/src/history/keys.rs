@@ -7,8 +7,10 @@
 use borsh::BorshDeserialize;
 use mesa_types::block_time::HEADER_TIME_RULES_VERSION;
 use mesa_types::receipt::RECEIPT_HEADER_BYTES;
+use mesa_types::sequence::SequenceKind;
 use mesa_types::{
-    AccountId, Block, Envelope, Event, ReceiptList, ReceiptView, Transaction, TransactionId, WalletId,
+    AccountId, Block, Envelope, Event, PaymentId, ReceiptList, ReceiptView, SequenceId, Transaction,
+    TransactionId, TransactionSummary, WalletId,
 };
 
 use crate::TransactionRecord;
@@ -25,6 +27,9 @@ pub const EXTENDED_INDEX_RULES_VERSION: u8 = 3;
 /// Builds without this rules version index no reference of a batch's failed payment, and take such a key for damage.
 const FAILED_PAYMENT_INDEX_RULES_VERSION: u8 = 6;
 
+/// The records of a payment log are indexed in groups of this many. Stored keys depend on it.
+pub(super) const LOG_GROUP_RECORD_COUNT: u64 = 256;
+
 // The parts of the transaction and receipt encodings that indexing reads without decoding.
 const COSIGNERS_OFFSET: usize = 33;
 const RESOURCE_BYTES: usize = 5;
@@ -37,7 +42,7 @@ const BALANCE_CHANGE_BYTES: usize = 21;
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Query<'a> {
     Id(&'a TransactionId),
-    Nonce(WalletId, u64),
+    Nonce(SequenceId, u64),
     Reference(&'a [u8]),
     Account(AccountId),
     /// The account of an opening, a freeze or a hold, from rules version 5 on.
@@ -46,6 +51,12 @@ pub(crate) enum Query<'a> {
     Trader(WalletId),
     /// The `from` and the id of a closed hold.
     HoldEnding(AccountId, u64),
+    /// Each record of a payment id. Failed attempts can make the key frequent.
+    Payment(WalletId, PaymentId),
+    /// The records of a payment log whose index divided by [`LOG_GROUP_RECORD_COUNT`] has this value.
+    LogGroup(WalletId, u64),
+    /// The `guardians_changed` events that remove this guardian.
+    GuardianRemoval(WalletId),
 }
 
 /// The finalizer of SplitMix64. Stored keys depend on it.
@@ -53,6 +64,28 @@ fn mix_bits(value: u64) -> u64 {
     let value = (value ^ (value >> 30)).wrapping_mul(0xBF58_476D_1CE4_E5B9);
     let value = (value ^ (value >> 27)).wrapping_mul(0x94D0_49BB_1331_11EB);
     value ^ (value >> 31)
+}
+
+/// Mixes `seed` and each 8 bytes of `bytes`, whose length is fixed.
+fn mix_bytes(seed: u64, bytes: &[u8]) -> u64 {
+    bytes.chunks(8).fold(mix_bits(seed), |hash, chunk| {
+        let mut word = [0; 8];
+        word[..chunk.len()].copy_from_slice(chunk);
+        mix_bits(hash ^ u64::from_le_bytes(word))
+    })
+}
+
+#[inline]
+fn hash_nonce(SequenceId { wallet, kind }: SequenceId, nonce: u64) -> u64 {
+    let sequence_hash = match kind {
+        SequenceKind::Wallet | SequenceKind::Trade => mix_bits(wallet.0.into()),
+        SequenceKind::Temporary(name) => mix_bytes(wallet.0.into(), &name.0),
+    };
+    mix_bits(sequence_hash ^ nonce)
+}
+
+fn hash_log_group(wallet: WalletId, group: u64) -> u64 {
+    mix_bytes(1 << 32 | u64::from(wallet.0), &group.to_le_bytes())
 }
 
 impl Query<'_> {
@@ -66,7 +99,10 @@ impl Query<'_> {
             }
             Self::AccountEvent(account) => (REFERENCE_PREFIX, mix_bits(!u64::from(account.0))),
             Self::Id(id) => (UNIQUE_PREFIX, bytemuck::pod_read_unaligned(&id.0[..8])),
-            Self::Nonce(wallet, nonce) => (UNIQUE_PREFIX, mix_bits(mix_bits(wallet.0.into()) ^ nonce)),
+            Self::Nonce(sequence, nonce) => (UNIQUE_PREFIX, hash_nonce(sequence, nonce)),
+            Self::Payment(wallet, id) => (REFERENCE_PREFIX, mix_bytes(wallet.0.into(), &id.0)),
+            Self::LogGroup(wallet, group) => (REFERENCE_PREFIX, hash_log_group(wallet, group)),
+            Self::GuardianRemoval(guardian) => (REFERENCE_PREFIX, mix_bits(2 << 32 | u64::from(guardian.0))),
             Self::Reference(reference) => (REFERENCE_PREFIX, mix_bits(compute_checksum(reference).into())),
         };
         prefix | (hash >> 34) as u32
@@ -77,9 +113,11 @@ impl Query<'_> {
         let hash = match *self {
             Self::Account(_) | Self::Trader(_) => 0,
             Self::AccountEvent(account) => account.0.into(),
-            Self::HoldEnding(AccountId(id), number) | Self::Nonce(WalletId(id), number) => {
-                mix_bits(mix_bits(id.into()) ^ number)
-            }
+            Self::HoldEnding(from, hold_id) => mix_bits(mix_bits(from.0.into()) ^ hold_id),
+            Self::Nonce(sequence, nonce) => hash_nonce(sequence, nonce),
+            Self::Payment(wallet, id) => mix_bytes(wallet.0.into(), &id.0),
+            Self::LogGroup(wallet, group) => hash_log_group(wallet, group),
+            Self::GuardianRemoval(guardian) => guardian.0.into(),
             Self::Id(id) => bytemuck::pod_read_unaligned(&id.0[..8]),
             Self::Reference(reference) => {
                 bytemuck::pod_read_unaligned(&mesa_types::Hash::digest(&[reference]).0[..8])
@@ -118,8 +156,17 @@ impl Query<'_> {
         let receipt = record.get_receipt();
         match *self {
             Self::Id(id) => receipt.get_id() == *id,
-            Self::Nonce(wallet, nonce) => Envelope::peek(&record.entry)
-                .is_some_and(|envelope| (envelope.wallet, envelope.nonce) == (wallet, nonce)),
+            Self::Nonce(sequence, nonce) => TransactionSummary::peek(&record.entry)
+                .is_some_and(|summary| (summary.sequence, summary.nonce) == (sequence, nonce)),
+            Self::Payment(owner, id) => receipt.iter_events().any(
+                |event| matches!(event, Event::PaymentRecorded { wallet, payment_id, .. } if (wallet, payment_id) == (owner, id)),
+            ),
+            Self::LogGroup(owner, group) => receipt.iter_events().any(|event| {
+                matches!(event, Event::PaymentRecorded { wallet, index, .. } if (wallet, index / LOG_GROUP_RECORD_COUNT) == (owner, group))
+            }),
+            Self::GuardianRemoval(removed) => receipt.iter_events().any(
+                |event| matches!(event, Event::GuardiansChanged { guardian, is_added: false, .. } if guardian == removed),
+            ),
             Self::Reference(reference) => record.has_reference(reference, true),
             Self::Trader(wallet) => {
                 let is_sender = Envelope::peek(&record.entry).is_some_and(|envelope| envelope.wallet == wallet);
@@ -158,6 +205,8 @@ fn list_other_accounts(event: &Event) -> [Option<AccountId>; 2] {
         Event::AccountOpened { account, .. } | Event::AccountFrozen { account, .. } => [Some(account), None],
         Event::HoldPlaced { from, to, .. }
         | Event::HoldChanged { from, to, .. }
+        | Event::TimedHoldPlaced { from, to, .. }
+        | Event::TimedHoldChanged { from, to, .. }
         | Event::HoldClosed { from, to, .. } => [Some(from), Some(to)],
         _ => [None, None],
     }
@@ -214,6 +263,7 @@ pub(super) fn visit_queries(
 ) {
     let is_extended = rules_version >= EXTENDED_INDEX_RULES_VERSION;
     let (mut events, mut has_fill) = (&receipt.as_bytes()[RECEIPT_HEADER_BYTES..], false);
+    let mut last_log_group = None;
     while let Some(&tag) = events.first() {
         if tag <= LAST_BALANCE_CHANGE_TAG {
             visit(Query::Account(AccountId(bytemuck::pod_read_unaligned(&events[1..5]))));
@@ -231,16 +281,26 @@ pub(super) fn visit_queries(
                 visit(Query::Trader(maker.wallet));
             }
             Event::HoldClosed { from, hold_id, .. } if is_extended => visit(Query::HoldEnding(from, hold_id)),
+            Event::PaymentRecorded { wallet, index, payment_id, .. } => {
+                visit(Query::Payment(wallet, payment_id));
+                let group = index / LOG_GROUP_RECORD_COUNT;
+                if last_log_group.replace(group) != Some(group) {
+                    visit(Query::LogGroup(wallet, group));
+                }
+            }
+            Event::GuardiansChanged { guardian, is_added: false, .. } => {
+                visit(Query::GuardianRemoval(guardian))
+            }
             _ => {}
         }
     }
     if let Some(entry) = entry
-        && let Some(envelope) = Envelope::peek(entry)
+        && let Some(TransactionSummary { sequence, nonce, .. }) = TransactionSummary::peek(entry)
     {
         visit(Query::Id(&receipt.get_id()));
-        visit(Query::Nonce(envelope.wallet, envelope.nonce));
+        visit(Query::Nonce(sequence, nonce));
         if has_fill {
-            visit(Query::Trader(envelope.wallet));
+            visit(Query::Trader(sequence.wallet));
         }
         let includes_failed = rules_version >= FAILED_PAYMENT_INDEX_RULES_VERSION;
         visit_references(entry, receipt, includes_failed, |reference| visit(Query::Reference(reference)));
@@ -314,7 +374,7 @@ mod tests {
     fn list_expected_keys(entry: &[u8], receipt: ReceiptView<'_>) -> Vec<u32> {
         let (body, id) = (Transaction::decode(entry).unwrap().body, receipt.get_id());
         let reference = Some(body.instruction.get_reference()).filter(|reference| !reference.is_empty());
-        let queries = [Query::Id(&id), Query::Nonce(body.envelope.wallet, body.envelope.nonce)]
+        let queries = [Query::Id(&id), Query::Nonce(body.envelope.wallet.into(), body.envelope.nonce)]
             .into_iter()
             .chain(reference.map(Query::Reference))
             .chain(receipt.iter_events().filter_map(|event| get_account(&event).map(Query::Account)));

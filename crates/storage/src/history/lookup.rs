@@ -1,6 +1,6 @@
 //! Batched lookups of transactions by id or nonce. A batch reads each index page and each chunk of receipts once.
 
-use mesa_types::{AccountId, TransactionId, WalletId};
+use mesa_types::{AccountId, SequenceId, TransactionId, WalletId};
 
 use super::keys::{IndexScan, Query};
 use super::query::{Source, describe_gap};
@@ -15,9 +15,9 @@ impl ChainStore {
         self.find_unique(&[Query::Id(id)]).remove(0)
     }
 
-    /// Finds the transaction that consumed `nonce` of `wallet`.
+    /// Finds the transaction that consumed the wallet nonce or trade nonce `nonce` of `wallet`.
     pub fn find_by_nonce(&self, wallet: WalletId, nonce: u64) -> Result<Option<TransactionRecord>> {
-        self.find_unique(&[Query::Nonce(wallet, nonce)]).remove(0)
+        self.find_unique(&[Query::Nonce(SequenceId::from_nonce(wallet, nonce), nonce)]).remove(0)
     }
 
     /// Finds the receipt from rules version 3 on that closed a hold.
@@ -30,10 +30,10 @@ impl ChainStore {
         self.find_unique(&ids.iter().map(Query::Id).collect::<Vec<_>>())
     }
 
-    /// Returns the result of [`Self::find_by_nonce`] for each of `nonces`.
-    pub fn find_by_nonces(&self, nonces: &[(WalletId, u64)]) -> Vec<Result<Option<TransactionRecord>>> {
+    /// Finds the transaction that consumed each of `nonces`.
+    pub fn find_by_nonces(&self, nonces: &[(SequenceId, u64)]) -> Vec<Result<Option<TransactionRecord>>> {
         self.find_unique(
-            &nonces.iter().map(|&(wallet, nonce)| Query::Nonce(wallet, nonce)).collect::<Vec<_>>(),
+            &nonces.iter().map(|&(sequence, nonce)| Query::Nonce(sequence, nonce)).collect::<Vec<_>>(),
         )
     }
 

@@ -4,9 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use mesa_types::{AccountId, Confirmation, ReceiptList, WalletId};
+use mesa_types::{AccountId, Confirmation, PaymentId, ReceiptList, SequenceId, WalletId};
 
-use super::keys::{IndexScan, Query};
+use super::keys::{IndexScan, LOG_GROUP_RECORD_COUNT, Query};
 use super::sealed::reader::SealedView;
 use super::sealed::{BlockHead, BlockReader};
 use super::volume::Volume;
@@ -339,6 +339,26 @@ impl ChainStore {
     /// Lists the transactions from rules version 3 on with a fill of which `wallet` is the maker or the taker.
     pub fn list_by_trader(&self, wallet: WalletId, request: &PageRequest) -> Result<Page> {
         self.read_page(Query::Trader(wallet), request)
+    }
+
+    /// Lists the transaction that consumed `nonce` of `sequence`. Unlike a lookup, it needs only the requested heights.
+    pub fn list_by_nonce(&self, sequence: SequenceId, nonce: u64, request: &PageRequest) -> Result<Page> {
+        self.read_page(Query::Nonce(sequence, nonce), request)
+    }
+
+    /// Lists the transactions that appended a record of `id` to the payment log of `wallet`.
+    pub fn list_by_payment_id(&self, wallet: WalletId, id: PaymentId, request: &PageRequest) -> Result<Page> {
+        self.read_page(Query::Payment(wallet, id), request)
+    }
+
+    /// Lists the transactions that appended the records near `index` to the payment log of `wallet`, that one included.
+    pub fn list_by_log_index(&self, wallet: WalletId, index: u64, request: &PageRequest) -> Result<Page> {
+        self.read_page(Query::LogGroup(wallet, index / LOG_GROUP_RECORD_COUNT), request)
+    }
+
+    /// Lists the transactions from rules version 7 on that removed `guardian` from a policy.
+    pub fn list_by_guardian_removal(&self, guardian: WalletId, request: &PageRequest) -> Result<Page> {
+        self.read_page(Query::GuardianRemoval(guardian), request)
     }
 
     fn read_height<T>(

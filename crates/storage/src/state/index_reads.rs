@@ -14,8 +14,8 @@ use crate::error::{Result, StorageError};
 use crate::{OrderBook, PriceLevel};
 
 /// A locked index and its table, both at the height of a view.
-struct IndexReader<'a, I: RecordIndex> {
-    state: MutexGuard<'a, IndexState<I>>,
+pub(super) struct IndexReader<'a, I: RecordIndex> {
+    pub state: MutexGuard<'a, IndexState<I>>,
     table: &'a Table<I::Record>,
     /// Newest first.
     deltas: Vec<&'a TableDelta<I::Record>>,
@@ -23,7 +23,7 @@ struct IndexReader<'a, I: RecordIndex> {
 
 impl<I: RecordIndex<Record: Debug>> IndexReader<'_, I> {
     /// Returns the record at `index`, which the index lists under `key`, if `has_key` holds for it.
-    fn read_record(
+    pub fn read_record(
         &self,
         index: u32,
         key: impl Debug,
@@ -173,7 +173,7 @@ impl StateView<'_> {
     }
 
     /// Locks the `index` of `table` and moves it to this view's height.
-    fn open_index<'a, I: RecordIndex>(
+    pub(super) fn open_index<'a, I: RecordIndex>(
         &'a self,
         table: &'a Table<I::Record>,
         index: &'a TableIndex<I>,

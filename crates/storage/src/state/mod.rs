@@ -1,6 +1,7 @@
 //! The base state, which follows the finalized chain.
 
 pub(crate) mod change_index;
+mod extensions;
 mod index_reads;
 mod indexes;
 pub(crate) mod pins;
@@ -17,6 +18,7 @@ use mesa_types::{Governance, MarketId, StateDelta, WalletId};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 
+use self::extensions::ExtensionIndexes;
 use self::indexes::{ClientOrderIndex, HoldIndex, OrderIndex, SeatIndex};
 use self::table::Table;
 use self::table_index::TableIndex;
@@ -86,6 +88,7 @@ pub(crate) struct BaseState {
     /// The index of each record in `trade_sequences`, which never changes.
     trade_sequence_indexes: RwLock<FxHashMap<WalletId, u32>>,
     hold_index: TableIndex<HoldIndex>,
+    pub extension_indexes: ExtensionIndexes,
     pub markets: SharedVector<Market>,
     /// By market id. A market that is only confirmed has empty tables.
     books: RwLock<Vec<Arc<Book>>>,
@@ -103,6 +106,7 @@ impl BaseState {
     pub fn new(packed: PackedTables) -> Self {
         let height = packed.base.get_height();
         let (global_tables, tables) = GlobalTables::new(packed);
+        let extension_indexes = ExtensionIndexes::new(height, &tables);
         let markets = SharedVector::new(&Vec::from_iter(tables.markets.iter().map(|tables| tables.market)));
         let books = tables.markets.into_iter().map(|tables| Book::new(height, tables.seats, tables.orders));
         let sequence_wallets = tables.trade_sequences.iter().map(|sequence| sequence.wallet);
@@ -113,6 +117,7 @@ impl BaseState {
             tables: global_tables,
             trade_sequence_indexes: RwLock::new(sequence_wallets.zip(0..).collect()),
             hold_index: TableIndex::new(height, &tables.holds),
+            extension_indexes,
             markets,
             books: RwLock::new(books.collect()),
         }
@@ -148,7 +153,9 @@ impl BaseState {
         for (index, sequence) in delta.trade_sequences.list_from(self.trade_sequences.get_length()) {
             self.trade_sequence_indexes.write().insert(sequence.wallet, *index);
         }
+        self.extension_indexes.remove_replaced_keys(delta, &self.tables);
         self.tables.apply_delta(delta);
+        self.extension_indexes.mark_changes(height, delta, &self.tables);
         self.hold_index.mark_changes(height, &delta.holds, &self.holds);
         for changes in &delta.markets {
             let book = self.get_book(changes.id).expect("a confirmed market has tables");

@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use mesa_memory::Record;
+use mesa_types::sequence::SequenceKind;
 use mesa_types::state::{
     Account, Asset, Global, Market, MarketDelta, Policy, TableDelta, TradeSequence, Wallet,
 };
@@ -49,6 +50,11 @@ impl<'a> StateView<'a> {
     /// Returns the block that the view reflects.
     pub fn get_position(&self) -> ChainPosition {
         self.position
+    }
+
+    /// Returns the slot and the time of that block.
+    pub fn get_clock(&self) -> mesa_types::BlockClock {
+        mesa_types::BlockClock { slot: self.position.slot, time_ms: self.position.timestamp_ms }
     }
 
     /// Returns the global record.
@@ -119,10 +125,14 @@ impl<'a> StateView<'a> {
         get_record(&self.shared.base.trade_sequences, deltas, index)
     }
 
-    /// Returns the next nonce of `sequence`, if its wallet exists.
+    /// Returns the next nonce of `sequence`, if its wallet exists. That of a temporary sequence without a record is 0.
     pub fn get_nonce(&self, sequence @ SequenceId { wallet, .. }: SequenceId) -> Option<u64> {
         let record = self.get_wallet(wallet)?;
-        Some(if sequence.is_trade() { self.get_trade_sequence(wallet).nonce } else { record.nonce })
+        Some(match sequence.kind {
+            SequenceKind::Wallet => record.nonce,
+            SequenceKind::Trade => self.get_trade_sequence(wallet).nonce,
+            SequenceKind::Temporary(name) => self.get_temporary_nonce(wallet, name).unwrap_or(0),
+        })
     }
 
     /// Returns an account.

@@ -34,6 +34,7 @@ impl ChainStore {
         self.shared.changes.wallets.add_delta(height, &block.delta.wallets);
         self.shared.changes.accounts.add_delta(height, &block.delta.accounts);
         self.shared.base.add_books(&block.delta);
+        self.shared.base.extension_indexes.add_confirmed_keys(&block.delta);
         Arc::make_mut(&mut self.shared.chain.lock()).entries.push(Arc::new(ChainEntry::new(block)));
         Ok(())
     }

@@ -58,7 +58,11 @@ pub fn assert_history_matches(store: &ChainStore, model: &ChainModel, heights: R
                 store.find_transaction(&receipt.get_id()),
                 store.find_by_nonce(body.envelope.wallet, body.envelope.nonce),
             ];
-            lookups.push((receipt.get_id(), (body.envelope.wallet, body.envelope.nonce), found[0].clone()));
+            lookups.push((
+                receipt.get_id(),
+                (body.envelope.get_permanent_sequence(), body.envelope.nonce),
+                found[0].clone(),
+            ));
             if !receipt.get_code().is_rejection() {
                 assert_eq!(found, [Ok(Some(record.clone())), Ok(Some(record))]);
                 reference_locations

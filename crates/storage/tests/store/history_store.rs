@@ -129,7 +129,8 @@ pub fn list_answers(store: &ChainStore, model: &ChainModel, last_height: u64) ->
         );
         let ids = Vec::from_iter(executed.receipts.iter().map(|receipt| receipt.get_id()));
         let envelopes = executed.block.iter_entries().map(|entry| Envelope::peek(entry).unwrap());
-        let nonces = Vec::from_iter(envelopes.map(|envelope| (envelope.wallet, envelope.nonce)));
+        let nonces =
+            Vec::from_iter(envelopes.map(|envelope| (envelope.get_permanent_sequence(), envelope.nonce)));
         answers.extend(
             store.find_transactions(&ids).into_iter().chain(store.find_by_nonces(&nonces)).map(format_answer),
         );
@@ -246,7 +247,8 @@ fn known_issue_scattered_statuses_take_too_many_requests_to_the_store() {
     let entries =
         (1..=1_000).step_by(2).filter_map(|height| model.get_block(height).block.iter_entries().last());
     let envelopes = entries.map(|entry| Envelope::peek(entry).unwrap());
-    let nonces = Vec::from_iter(envelopes.map(|envelope| (envelope.wallet, envelope.nonce)));
+    let nonces =
+        Vec::from_iter(envelopes.map(|envelope| (envelope.get_permanent_sequence(), envelope.nonce)));
     objects.0.lock().request_count = 0;
     assert!(reader.stepped.store.find_by_nonces(&nonces).iter().all(Result::is_ok));
     let request_count = objects.0.lock().request_count;

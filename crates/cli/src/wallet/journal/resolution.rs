@@ -123,7 +123,15 @@ async fn has_distinct_reference(
     };
     match client
         .build_capture(
-            &HoldInfo { from, to, hold_id, amount, expiry_slot: Slot(0), deadline_ms: None },
+            &HoldInfo {
+                from,
+                to,
+                hold_id,
+                amount,
+                expiry_slot: Slot(0),
+                deadline_ms: None,
+                terms_hash: None,
+            },
             amount,
         )
         .await
