@@ -9,8 +9,9 @@ use crossbeam_channel::{Receiver, bounded};
 use mesa_guard::{Guard, GuardEvent};
 use mesa_node::NodeSettings;
 use mesa_node::prefault::run_with_prefault;
-use mesa_node::store::load_newest_snapshot;
-use mesa_storage::{DataDirectory, PackedSnapshot, StoredSnapshot};
+use mesa_node::store::{GuardedState, load_newest_snapshot};
+use mesa_node::threads::Supervisor;
+use mesa_storage::{DataDirectory, StoredSnapshot};
 use mesa_types::block::MAX_SUPPORTED_RULES_VERSION;
 use mesa_types::{Block, BlockHeader, BlockId, ExecutedBlock};
 
@@ -45,11 +46,12 @@ impl Execution {
         directory: &DataDirectory,
         max_height: u64,
         role: Role,
-    ) -> anyhow::Result<(Self, PackedSnapshot, Option<StoredSnapshot>)> {
+        supervisor: &Supervisor,
+    ) -> anyhow::Result<(Self, GuardedState, Option<StoredSnapshot>)> {
         let ((events, state), stored) = load_newest_snapshot(settings, directory, max_height, |state| {
             let ((sender, events), account_count) = (bounded(EVENT_CAPACITY), state.count_accounts());
             let send_event = move |event| drop(sender.send(event));
-            let start_guard = || state.start_guard(settings, role == Role::Archive, send_event);
+            let start_guard = || state.start_guard(settings, role == Role::Archive, supervisor, send_event);
             let state = match role {
                 Role::Gateway => {
                     run_with_prefault(account_count, settings.tuning.get_core_count(), start_guard)
@@ -60,7 +62,7 @@ impl Execution {
             Ok((events, state))
         })?;
         let (started, confirmed, halt_reason) = Default::default();
-        Ok((Self { guard: state.guard, events, started, confirmed, halt_reason }, state.snapshot, stored))
+        Ok((Self { guard: state.guard.clone(), events, started, confirmed, halt_reason }, state, stored))
     }
 
     /// Returns the number of confirmed blocks that [`Self::take_finished_block`] has yet to return.
@@ -172,8 +174,11 @@ mod tests {
             stagger_index: 0,
         };
         let directory = DataDirectory::open(settings.data_directory, genesis.compute_chain_id()).unwrap();
-        let checker =
-            Execution::start(&settings, &directory, u64::MAX, Role::Archive).unwrap().0.guard.get_checker();
+        let checker = Execution::start(&settings, &directory, u64::MAX, Role::Archive, &Supervisor::new().0)
+            .unwrap()
+            .0
+            .guard
+            .get_checker();
         // The text includes the address of the verifying function.
         assert_eq!(format!("{checker:?}"), format!("{:?}", checker.with_library_verifier()));
         let sets = StoredSets::open(&genesis, settings.data_directory, Role::Archive).unwrap();

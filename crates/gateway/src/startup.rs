@@ -12,10 +12,10 @@ use mesa_node::feed::BlockFeed;
 use mesa_node::full_disk::{is_out_of_space, restart_if_out_of_space, wait_for_disk_space};
 use mesa_node::incident_log::run_pending_rebuild;
 use mesa_node::monitoring::run_monitoring;
-use mesa_node::served_check::ServedCheck;
+use mesa_node::served_check::{LoadedSums, ServedCheck};
 use mesa_node::store::download_missing_state;
 use mesa_node::store::{
-    build_history_store_config, build_store_config, build_store_hooks, open_genesis_snapshot,
+    GuardedState, build_history_store_config, build_store_config, build_store_hooks, open_genesis_snapshot,
     subscribe_to_auditor,
 };
 use mesa_node::threads::{Supervisor, install_panic_hook, start_worker_pool};
@@ -115,9 +115,9 @@ fn run_until_failure(config: &GatewayConfig) -> anyhow::Result<()> {
         // Without more space, the next start would fail at the same write.
         wait_for_disk_space(config.monitoring_listen, || Ok(directory.find_shortage()?))?;
     }
-    let RestoredState { execution, store, log, records, base_result, base_proof } = restored?;
+    let RestoredState { execution, sums, store, log, records, base_result, base_proof } = restored?;
     let base_header = base_proof.as_ref().map(|proof| proof.header);
-    let served_check = ServedCheck::new(&settings, &execution.guard, &store)?;
+    let served_check = ServedCheck::new(&settings, &execution.guard, sums, &store)?;
     // Clients' calls do not run on these threads, so they delay neither blocks nor forwarded transactions.
     let upstream_runtime = build_runtime("upstream", core_count.div_ceil(4))?;
     let upstream_handle = upstream_runtime.handle();
@@ -213,6 +213,7 @@ fn bind_listener(runtime: &Runtime, config_key: &str, address: SocketAddr) -> an
 /// The components at the newest usable snapshot, and the log's records above it.
 struct RestoredState {
     execution: Execution,
+    sums: LoadedSums,
     store: Arc<ChainStore>,
     log: ArchiveLog,
     records: LogReplay,
@@ -243,7 +244,8 @@ impl Startup<'_> {
         // A download may have ended just as the node halted.
         let max_height =
             self.dispute.get_height().map_or(max_height, |height| max_height.min(height.saturating_sub(1)));
-        let (execution, snapshot, stored) = Execution::start(settings, directory, max_height, config.role)?;
+        let (execution, GuardedState { snapshot, sums, .. }, stored) =
+            Execution::start(settings, directory, max_height, config.role, supervisor)?;
         let base_result = snapshot.header.get_result();
         let (mut log, records) = open_log(directory, snapshot.header.height, config.role)?;
         tracing::info!(
@@ -285,7 +287,7 @@ impl Startup<'_> {
         })?;
         let store = idle.start_threads()?;
         let base_proof = sidecar.and_then(prove_snapshot);
-        Ok(RestoredState { execution, store, log, records, base_result, base_proof })
+        Ok(RestoredState { execution, sums, store, log, records, base_result, base_proof })
     }
 
     /// Starts the block feed and a gateway's forwarding, and builds the server, which accepts no connection yet.

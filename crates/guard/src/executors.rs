@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Select, Sender, bounded};
-use mesa_auditor::{Auditor, BlockChecker, GenesisValidators, Table};
+use mesa_auditor::{Auditor, BlockChecker, ExecuteError, GenesisValidators, Table};
 use mesa_executor::{ExecutionReport, Executor, MaskedStates, PreparedBlock};
 use mesa_ledger::State;
 use mesa_memory::HeightLimit;
@@ -13,6 +13,7 @@ use mesa_types::{Block, BlockId, BlockResult, ChainId, ExecutedBlock, Hash, Slot
 use parking_lot::Mutex;
 
 use crate::comparison::{Audit, compare_outputs};
+use crate::corruption::{CorruptionFlag, CorruptionHandler};
 use crate::interface::{AuditObserver, ConfirmedResult, StartError};
 use crate::verification::{Verification, has_invalid_signature, measure_duration};
 
@@ -151,6 +152,7 @@ pub(crate) struct Executors {
     finalized_id: Option<BlockId>,
     /// `None` if the executors have their own copies of the state, or run no further block.
     base_limit: Option<HeightLimit>,
+    pub(crate) corruption: Arc<CorruptionFlag>,
 }
 
 impl Executors {
@@ -162,6 +164,7 @@ impl Executors {
         mut auditor: Auditor,
         state: State,
         base_limit: Option<HeightLimit>,
+        handle_corruption: CorruptionHandler,
     ) -> Result<Self, StartError> {
         auditor.set_genesis(&GenesisValidators::parse_json(genesis_json)?);
         let head = auditor.get_head();
@@ -196,6 +199,7 @@ impl Executors {
             _primary_pool: primary_pool,
             finalized_id: None,
             base_limit,
+            corruption: Arc::new(CorruptionFlag::new(handle_corruption)),
         })
     }
 
@@ -220,6 +224,7 @@ impl Executors {
         let (audit_sender, audit) = bounded(1);
         let (auditor, audit_observers, audited_block) =
             (self.auditor.clone(), self.audit_observers.clone(), block.clone());
+        let corruption = self.corruption.clone();
         let run_auditor = move || {
             finalized_id.map(|block_id| auditor.lock().finalize_block(&block_id.0));
             #[cfg(feature = "fault-injection")]
@@ -235,7 +240,12 @@ impl Executors {
             let mut auditor = auditor.lock();
             let pending = match checked.map(|checked| auditor.start_block(&checked)) {
                 Ok(Ok(pending)) => pending,
-                Ok(Err(error)) => return send_outcome(Err(error.to_string())),
+                Ok(Err(error)) => {
+                    if let ExecuteError::GroupMismatch(mismatch) = error {
+                        corruption.raise_flag(mismatch);
+                    }
+                    return send_outcome(Err(error.to_string()));
+                }
                 Err(error) => return send_outcome(Err(error.to_string())),
             };
             let result_observers = Vec::from_iter(

@@ -80,7 +80,7 @@ impl OutputFault {
 #[error(
     "fault kind is {0:?}, expected scheduler-race, first-pass-race, forged-signature, auditor-bug, create-value, \
      remove-gate, \
-     stall:MS, or one of stale-read, lost-write, wrong-merkle-node, program-bug, wrong-receipt, \
+     stall:MS, or one of stale-read, early-release, lost-write, wrong-merkle-node, program-bug, wrong-receipt, \
      delta-missing-record, delta-extra-record, delta-wrong-record, delta-missing-market and unhashed-code, \
      optionally prefixed with transient-"
 )]
@@ -92,6 +92,7 @@ impl FromStr for FaultKind {
     fn from_str(name: &str) -> Result<Self, UnknownFault> {
         let parse_ledger_fault = |name| match name {
             "stale-read" => Some(LedgerFault::StaleRead),
+            "early-release" => Some(LedgerFault::EarlyRelease),
             "lost-write" => Some(LedgerFault::LostWrite),
             "wrong-merkle-node" => Some(LedgerFault::WrongMerkleNode),
             "program-bug" => Some(LedgerFault::WrongRemainder),

@@ -55,7 +55,17 @@ impl Guard {
             || crate::load_auditor(base.snapshot_path, base.open_diff),
             || State::new(base.tables, base.genesis.clone()),
         );
-        let executors = Executors::new(chain_id, base.genesis_json, base.result, auditor?, state?, None)?;
+        let handle_corruption =
+            Box::new(|mismatch| panic!("the auditor's own copy is corrupted: {mismatch}"));
+        let executors = Executors::new(
+            chain_id,
+            base.genesis_json,
+            base.result,
+            auditor?,
+            state?,
+            None,
+            handle_corruption,
+        )?;
         Self::start_threads(config, chain_id, executors, handle_event)
     }
 
@@ -63,11 +73,14 @@ impl Guard {
     pub fn start_on_base(
         config: GuardConfig,
         chain_id: ChainId,
-        SharedState { genesis, genesis_json, tables, trees, auditor, result }: SharedState<'_>,
+        SharedState { genesis, genesis_json, tables, trees, auditor, handle_corruption, result }: SharedState<
+            '_,
+        >,
         handle_event: impl FnMut(GuardEvent) + Send + 'static,
     ) -> Result<Self, StartError> {
         let (state, limit) = (State::with_base(tables, trees, genesis.clone())?, tables.base.limit_height());
-        let executors = Executors::new(chain_id, genesis_json, result, auditor, state, Some(limit))?;
+        let executors =
+            Executors::new(chain_id, genesis_json, result, auditor, state, Some(limit), handle_corruption)?;
         Self::start_threads(config, chain_id, executors, handle_event)
     }
 

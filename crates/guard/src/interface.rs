@@ -10,6 +10,8 @@ use mesa_memory::PackedTables;
 use mesa_types::state::StateTables;
 use mesa_types::{Block, BlockId, BlockResult, ExecutedBlock, GenesisValidators, Hash};
 
+use crate::corruption::CorruptionHandler;
+
 /// Runs on the auditor's thread after each block that it executes, on any fork and before the comparison. The auditor
 /// has that block's records, but its head must not be requested. The returned function receives the result on any
 /// thread, unless an invariant fails. Both delay the vote, so they must be quick.
@@ -56,8 +58,10 @@ pub struct SharedState<'a> {
     pub tables: &'a PackedTables,
     /// The primary's hashes of all records of the base tables.
     pub trees: TreeLoader,
-    /// An auditor that has loaded the same state.
+    /// An auditor that has loaded the same state, and reads the same base tables.
     pub auditor: Auditor,
+    /// Must restart the node from its disk. The guard reports no event afterwards.
+    pub handle_corruption: CorruptionHandler,
     /// The result that commits to the state.
     pub result: BlockResult,
 }

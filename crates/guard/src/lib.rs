@@ -9,6 +9,7 @@
 
 mod arrival;
 mod comparison;
+mod corruption;
 pub mod decisions;
 mod division;
 mod engine;
@@ -24,6 +25,7 @@ mod status;
 mod verification;
 
 pub use arrival::ArrivalVerifier;
+pub use corruption::CorruptionHandler;
 pub use division::{DEFAULT_MIN_DIVIDED_SIGNATURES, DivisionConfig};
 #[cfg(feature = "fault-injection")]
 pub use fault::{Fault, FaultKind, OutputFault, UnknownFault};

@@ -8,6 +8,7 @@ use mesa_executor::{PreparedBlock, Strategy};
 use mesa_types::{Block, BlockId, ExecutedBlock, Slot};
 use parking_lot::Mutex;
 
+use crate::corruption::verify_hashed_records;
 use crate::decisions::{Comparison, ExecutorPair};
 use crate::executors::{CONCURRENT_ENTRY_COUNT, Executors, Outcome, RunOptions, RunningBlock};
 use crate::incident::Incident;
@@ -133,8 +134,16 @@ impl ExecutorPair for Runner {
     fn record_incident(&mut self, outcome: &Outcome) -> String {
         let parent_id = outcome.primary.executed.block.get_header().parent_id;
         let incident = self.executors.roll_back_primary(parent_id, |primary, auditor| {
-            Incident::new(self.verifier.chain_id, primary, auditor, outcome)
+            verify_hashed_records(auditor, &outcome.primary.executed.delta)?;
+            Ok(Incident::new(self.verifier.chain_id, primary, auditor, outcome))
         });
+        let incident = match incident {
+            Ok(incident) => incident,
+            Err(mismatch) => {
+                self.executors.corruption.raise_flag(mismatch);
+                return format!("no incident bundle was written, because {mismatch}");
+            }
+        };
         match incident.write(&self.incident_directory) {
             Ok(path) => format!("incident bundle {}", path.display()),
             Err(error) => format!("the incident bundle was not written: {error}"),
@@ -177,6 +186,8 @@ impl ExecutorPair for Runner {
             }
             _ => {}
         }
-        (self.emit)(event);
+        if !self.executors.corruption.is_raised() {
+            (self.emit)(event);
+        }
     }
 }

@@ -148,7 +148,7 @@ impl RecordTree {
     ) -> Hash {
         let read_leaves = |parent: usize| {
             let mut leaves = [[Hash::ZERO; ARITY]];
-            compute_leaves(&|index| table.read(index), &[parent as u32], &mut leaves);
+            compute_leaves(&|index| table.get(index).unwrap_or(R::zeroed()), &[parent as u32], &mut leaves);
             leaves[0]
         };
         match level.checked_sub(self.group_depth) {
@@ -181,7 +181,8 @@ fn write_group_roots<R: Record>(
     prefetch_batch(roots);
     for batch in groups.chunks(BATCH_SIZE) {
         prefetch_batch(roots);
-        let outputs = compute_group_roots(&|index| table.read(index), group_depth, batch);
+        let outputs =
+            compute_group_roots(&|index| table.get(index).unwrap_or(R::zeroed()), group_depth, batch);
         batch.iter().zip(&outputs).for_each(|(group, root)| roots.set_node(*group, *root));
     }
 }

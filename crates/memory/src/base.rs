@@ -38,6 +38,14 @@ impl<R: Record> SharedTable<R> {
         Some(self.wide.decode_record(index as u32, self.packed.get_record(index)?))
     }
 
+    /// Fills `records` with those from `first_index` on, and with zeros beyond the table's length.
+    #[inline]
+    pub fn copy_records(&self, first_index: usize, records: &mut [R]) {
+        for (index, record) in (first_index..).zip(records) {
+            *record = self.get_record(index).unwrap_or(R::zeroed());
+        }
+    }
+
     /// Starts loading `record_count` records from `first_index` on, which may be out of range.
     #[inline]
     pub fn prefetch_records(&self, first_index: usize, record_count: usize) {

@@ -12,6 +12,8 @@ pub enum RestartRequired {
     },
     /// No stored state is usable, so the next start downloads one.
     MissingState,
+    /// A wallet or an account in memory does not hash to the auditor's tree.
+    CorruptedState,
     /// The proof of a set that the finalized chain has not scheduled is deleted.
     UnscheduledSet {
         /// The set's number.
@@ -33,6 +35,9 @@ impl std::fmt::Display for RestartRequired {
                 write!(formatter, "a restart is required to load the snapshot at height {height}")
             }
             Self::MissingState => write!(formatter, "a restart is required to download a state"),
+            Self::CorruptedState => {
+                write!(formatter, "a restart is required to load the state from the disk")
+            }
             Self::DiskFull => write!(formatter, "a restart is required to free disk space"),
             Self::NewId { validator } => {
                 write!(formatter, "a restart is required to run as validator {validator}")

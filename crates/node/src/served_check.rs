@@ -33,6 +33,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use mesa_guard::Guard;
 use mesa_rpc::{InternalSession, RpcServer, StoreRecords};
+pub use mesa_served_check::LoadedSums;
 use mesa_served_check::{Checker, Connection, Counters, Feed, Reference};
 use mesa_storage::ChainStore;
 use mesa_types::{BlockId, ExecutedBlock};
@@ -72,12 +73,18 @@ pub struct ServedCheck {
 
 impl ServedCheck {
     /// Subscribes to the auditor's results. Call it before `guard` gets its first block.
-    pub fn new(settings: &NodeSettings<'_>, guard: &Guard, store: &Arc<ChainStore>) -> anyhow::Result<Self> {
+    pub fn new(
+        settings: &NodeSettings<'_>,
+        guard: &Guard,
+        sums: LoadedSums,
+        store: &Arc<ChainStore>,
+    ) -> anyhow::Result<Self> {
         let incidents = Arc::new(IncidentLog::new(settings));
         let handler_incidents = incidents.clone();
         let handle_mismatch = Box::new(move |mismatch| handler_incidents.record_mismatch(&mismatch));
         let source = Box::new(StoreRecords(store.clone()));
-        let reference = guard.inspect_auditor(|auditor| Reference::new(auditor, source, handle_mismatch));
+        let reference =
+            guard.inspect_auditor(|auditor| Reference::with_sums(auditor, sums, source, handle_mismatch));
         let feed = Feed::from_reference(reference.clone(), settings.tuning.served_check_cpu_percent > 0.0);
         let observer_feed = feed.clone();
         guard.set_audit_observer(Arc::new(move |auditor, block| {

@@ -186,14 +186,19 @@ impl Feed {
             holds: None,
         };
         let requests = std::mem::take(&mut *self.sample_requests.lock());
+        // A record that fails its verification is not sampled. The next block that uses it restarts the node.
+        let read_account = |id| Some((id, auditor.read_account(id).ok()??));
         for request in requests {
             match request {
-                SampleRequest::Account(id) => {
-                    state.sampled_accounts.extend(auditor.find_account(id).map(|record| (id, record)))
-                }
+                SampleRequest::Account(id) => state.sampled_accounts.extend(read_account(id)),
                 SampleRequest::Wallet(id) => {
-                    state.sampled_wallets.extend(auditor.find_wallet(id).map(|record| (id, record)));
-                    state.sampled_accounts.extend(auditor.iter_wallet_accounts(id));
+                    let Ok(Some(wallet)) = auditor.read_wallet(id) else { continue };
+                    state.sampled_wallets.push((id, wallet));
+                    state
+                        .sampled_accounts
+                        .extend(std::iter::successors(read_account(wallet.last_account), |(_, account)| {
+                            read_account(account.previous_account)
+                        }));
                 }
             }
         }

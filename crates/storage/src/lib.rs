@@ -6,6 +6,7 @@
 //!   be rebuilt from a snapshot and the log.
 
 mod background;
+mod base_groups;
 mod block_volume;
 mod chain;
 mod checkpoints;
@@ -33,6 +34,7 @@ mod store;
 mod time_descents;
 mod workers;
 
+pub use base_groups::BaseGroups;
 pub use block_volume::check_block_volume;
 pub use checkpoints::{CHECKPOINT_INTERVAL, Checkpoints, SHARED_CHECKPOINT_INTERVAL};
 #[cfg(feature = "fault-injection")]

@@ -46,7 +46,7 @@ use crate::restore::{RestoredState, restore_state};
 use crate::retirement::RetirementRecord;
 use crate::routing::{PeerSender, Receivers};
 use crate::rules_approval::{RulesApproval, read_approved_version};
-use crate::served_check::ServedCheck;
+use crate::served_check::{LoadedSums, ServedCheck};
 use crate::state_sync::{StateSync, SyncHandle, download_state};
 use crate::threads::{Supervisor, install_panic_hook, start_worker_pool};
 use crate::{Config, block_server, committer, evidence, log_writer, mempool_service, receipt_exchange};
@@ -80,7 +80,7 @@ fn run_until_failure(config: &Config) -> anyhow::Result<()> {
         // Without more space, the next start would fail at the same write.
         wait_for_disk_space(config.monitoring_listen, || Ok(directory.find_shortage()?))?;
     }
-    let RestoredState { protocol, log, store, execution, restore, records } = restored?;
+    let RestoredState { protocol, log, store, execution, sums, restore, records } = restored?;
     // A full disk has been pruned by now.
     let trusted_set = update_trusted_set(config, &identity.sets)?;
     let (mempool, mempool_events) = MempoolHandle::new(config.tuning.mempool_capacity);
@@ -102,7 +102,7 @@ fn run_until_failure(config: &Config) -> anyhow::Result<()> {
     let receivers =
         Receivers { set_server: set_server.clone(), inbox: startup.inbox.clone(), mempool, sync, receipts };
     let base_header = restore.headers.first().copied();
-    let (node, core, transport) = startup.start_node(receivers.clone(), execution, restore)?;
+    let (node, core, transport) = startup.start_node(receivers.clone(), execution, sums, restore)?;
     let (server, runtime) = startup.start_rpc_server(&node, base_header, tls)?;
 
     let services = startup.build_services(&node, server, mempool_events, receipt_events);
@@ -188,6 +188,7 @@ impl Startup<'_> {
         &self,
         receivers: Receivers,
         execution: Execution,
+        sums: LoadedSums,
         restore: Restore,
     ) -> anyhow::Result<(Arc<ValidatorNode>, Core, RunningTransport)> {
         let Self {
@@ -226,7 +227,7 @@ impl Startup<'_> {
             mempool,
             metrics: metrics.clone(),
             feed: mesa_node::feed::BlockFeed::start(store, directory, supervisor)?,
-            served_check: ServedCheck::new(settings, &execution.guard, store)?,
+            served_check: ServedCheck::new(settings, &execution.guard, sums, store)?,
             execution,
             min_free_disk_bytes: config.tuning.min_free_disk_bytes,
             health: Arc::new(Health::new(core.get_status())),

@@ -289,8 +289,9 @@ fn a_wrong_delta_is_vetoed_before_any_client_sees_it() {
 }
 
 #[test]
-fn a_wrong_store_on_every_validator_serves_no_wrong_balance_and_halts_nothing() {
+fn a_wrong_committer_on_every_validator_serves_no_wrong_balance_and_causes_restarts() {
     let mut network = PaymentCluster::start(build_tuning());
+    let (payment, balance) = (sign_payment(&network), read_operator_balance(&network));
     let incident_directory = network.get_data_path(0).join("incidents");
     inject_fault(&network, "store:delta-missing-record", 0..VALIDATOR_COUNT);
     network.confirm_payments(0);
@@ -299,7 +300,6 @@ fn a_wrong_store_on_every_validator_serves_no_wrong_balance_and_halts_nothing() 
         connection.read(&GetBalance { account: BOB_USD }, ReadOptions::CONFIRMED).await
     });
     assert_eq!(answer.unwrap_err().get_code(), Some(mesa_client::api::ErrorCode::InternalError));
-    network.confirm_payments(0);
     let (height, path) = (network.get_last_payment_height(), network.get_data_path(0).join("snapshots"));
     let is_above_payments = |path: &std::path::PathBuf| {
         mesa_storage::SnapshotHeader::read(path).is_ok_and(|header| header.height > height)
@@ -309,12 +309,26 @@ fn a_wrong_store_on_every_validator_serves_no_wrong_balance_and_halts_nothing() 
         .wait_until_status(0, |_| list_files(&path, "snapshot").iter().any(is_above_payments))
         .unwrap();
 
-    // The fault ends with its process, and no snapshot derives from the store, so the restart repairs that.
-    network.cluster.kill_validator(0).unwrap();
-    network.cluster.restart_validator(0).unwrap();
-    network.assert_has_payments(0);
+    // The fault ends with its process, and no snapshot derives from the base, so the restart repairs that.
+    assert_payment_causes_restarts(&mut network, payment, balance);
     network.wait_for_log_line(0, "rebuilding the chain store");
     assert!(!list_files(&incident_directory, "json").is_empty());
+}
+
+/// Checks that every validator restarts by itself at `payment`, which uses the first group of accounts, and that the
+/// payment then applies once to the operator's `balance`.
+fn assert_payment_causes_restarts(network: &mut PaymentCluster, payment: Base64, balance: u64) {
+    // By then no overlay hides the base.
+    (0..VALIDATOR_COUNT).for_each(|index| network.wait_for_blocks(index, 10));
+    assert!(submit_payment(network, 0, &payment).contains("pending"));
+    for index in 0..VALIDATOR_COUNT {
+        network.wait_for_log_line(index, "a restart is required to load the state from the disk");
+    }
+    network.cluster.wait_until_ready().unwrap();
+    confirm_payment(network, payment);
+    assert_eq!(read_operator_balance(network), balance + 1);
+    network.confirm_payments(2);
+    (0..VALIDATOR_COUNT).for_each(|index| network.assert_has_payments(index));
 }
 
 #[test]

@@ -1,13 +1,13 @@
 //! Execution, fork switches, finalization, rechecks and proofs without faults.
 
-use mesa_differential::Signing;
-use mesa_guard::{CommandError, GuardEvent, StartError};
+use mesa_differential::{CHAIN_ID, Chain, Signing};
+use mesa_guard::{BaseState, CommandError, Guard, GuardEvent, StartError};
 use mesa_types::{AccountId, Block, BlockHeader, Code, Instruction};
 
 use crate::division::append_noops;
 use crate::support::{
-    TestGuard, append_block, append_failing_block, append_random_block, assert_same_result, build_genesis,
-    execute_child,
+    TestGuard, append_block, append_failing_block, append_random_block, assert_same_result, build_config,
+    build_genesis, execute_child,
 };
 
 #[test]
@@ -103,7 +103,20 @@ fn start_refuses_a_state_that_the_result_does_not_commit_to() {
     let (genesis, mut other) = (build_genesis(), build_genesis());
     let mut snapshot = genesis.encode_snapshot();
     other.tables.accounts[1].balance += 1;
-    let get_error = |chain, snapshot: &[u8]| TestGuard::try_start(chain, snapshot).err().unwrap();
+    let get_error = |chain: &Chain, snapshot: &[u8]| {
+        let directory = tempfile::tempdir().unwrap();
+        let snapshot_path = directory.path().join("snapshot");
+        std::fs::write(&snapshot_path, snapshot).unwrap();
+        let base = BaseState {
+            genesis: &chain.genesis,
+            genesis_json: &chain.encode_genesis(),
+            tables: &chain.tables,
+            result: chain.result,
+            open_diff: |_| Ok(None),
+            snapshot_path: &snapshot_path,
+        };
+        Guard::start(build_config(&directory), CHAIN_ID, base, drop).err().unwrap()
+    };
     assert!(matches!(get_error(&other, &snapshot), StartError::Mismatch { field: "state_hash", .. }));
     let mut child = build_genesis();
     append_block(&mut child, &[]);

@@ -1,6 +1,7 @@
 //! Tests of the guard through its public interface.
 
 mod arrival;
+mod base;
 mod division;
 #[cfg(feature = "fault-injection")]
 mod faults;

@@ -1,17 +1,23 @@
 //! A running guard, and blocks whose results a separate pair of executors has computed.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use crossbeam_channel::Receiver;
+use mesa_auditor::{Auditor, GroupMismatch, GroupSource, HashedTables};
 use mesa_differential::{CHAIN_ID, Chain, ExecutorPair, Generator, Profile, Signing};
-use mesa_guard::{BaseState, Guard, GuardConfig, GuardEvent, StartError, Strategy};
-use mesa_types::state::AccountProof;
+use mesa_guard::{Guard, GuardConfig, GuardEvent, SharedState, Strategy};
+use mesa_ledger::TreeLoader;
+use mesa_memory::{BaseTables, PackedTables};
+use mesa_storage::BaseGroups;
+use mesa_types::state::{AccountProof, Global};
 use mesa_types::{AccountId, Block, ExecutedBlock};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tempfile::TempDir;
 
 const TIMEOUT: Duration = Duration::from_secs(120);
+const SNAPSHOT_HEADER_BYTES: usize = 188;
 const PROFILE: Profile = Profile {
     wallet_count: 12,
     max_entry_count: 0,
@@ -50,37 +56,62 @@ pub fn append_failing_block(chain: &mut Chain, seed: u64) -> ExecutedBlock {
     append_block(chain, &entries)
 }
 
+pub fn build_config(directory: &TempDir) -> GuardConfig {
+    GuardConfig {
+        uses_library_verifier: false,
+        strategy: Strategy::Parallel,
+        incident_directory: directory.path().join("incidents"),
+    }
+}
+
+/// Loads an auditor that reads the wallets and accounts of `chain` from `source`.
+fn load_auditor(chain: &Chain, source: Arc<dyn GroupSource>) -> Auditor {
+    let (wallets, accounts) = (&chain.tables.wallets, &chain.tables.accounts);
+    let bytes: [&[u8]; 2] = [bytemuck::cast_slice(wallets), bytemuck::cast_slice(accounts)];
+    let (tables, ()) = HashedTables::load([wallets.len(), accounts.len()], |sinks| {
+        sinks.into_iter().zip(bytes).for_each(|(sink, bytes)| sink(0, bytes))
+    })
+    .unwrap();
+    let (mut snapshot, start) = (chain.encode_snapshot(), SNAPSHOT_HEADER_BYTES + size_of::<Global>());
+    snapshot.drain(start..start + bytes.iter().map(|bytes| size_of::<u32>() + bytes.len()).sum::<usize>());
+    Auditor::load_with_source(snapshot.as_slice(), tables, source).unwrap()
+}
+
 pub struct TestGuard {
     pub guard: Guard,
     events: Receiver<GuardEvent>,
     pub directory: TempDir,
+    /// Only a test advances it.
+    pub base: BaseTables,
+    pub mismatches: Receiver<GroupMismatch>,
 }
 
 impl TestGuard {
+    /// Starts a guard on base tables, as a node does.
     pub fn start(chain: &Chain) -> Self {
-        Self::try_start(chain, &chain.encode_snapshot()).unwrap()
+        Self::start_with_source(chain, |groups| Arc::new(groups))
     }
 
-    pub fn try_start(chain: &Chain, snapshot: &[u8]) -> Result<Self, StartError> {
-        let directory = TempDir::new().unwrap();
-        let snapshot_path = directory.path().join("snapshot");
-        std::fs::write(&snapshot_path, snapshot).unwrap();
-        let config = GuardConfig {
-            uses_library_verifier: false,
-            strategy: Strategy::Parallel,
-            incident_directory: directory.path().join("incidents"),
-        };
-        let base = BaseState {
+    pub fn start_with_source(
+        chain: &Chain,
+        wrap_source: impl FnOnce(BaseGroups) -> Arc<dyn GroupSource>,
+    ) -> Self {
+        let (directory, tables) =
+            (TempDir::new().unwrap(), PackedTables::new(chain.height, chain.tables.clone()));
+        let (mismatch_sender, mismatches) = crossbeam_channel::unbounded();
+        let state = SharedState {
             genesis: &chain.genesis,
             genesis_json: &chain.encode_genesis(),
-            tables: &chain.tables,
+            tables: &tables,
+            trees: TreeLoader::from_tables(&chain.tables),
+            auditor: load_auditor(chain, wrap_source(BaseGroups(tables.base.clone()))),
+            handle_corruption: Box::new(move |mismatch| mismatch_sender.send(mismatch).unwrap()),
             result: chain.result,
-            open_diff: |_| Ok(None),
-            snapshot_path: &snapshot_path,
         };
         let (sender, events) = crossbeam_channel::unbounded();
-        let guard = Guard::start(config, CHAIN_ID, base, move |event| sender.send(event).unwrap())?;
-        Ok(Self { guard, events, directory })
+        let handle_event = move |event| sender.send(event).unwrap();
+        let guard = Guard::start_on_base(build_config(&directory), CHAIN_ID, state, handle_event).unwrap();
+        Self { guard, events, directory, base: tables.base, mismatches }
     }
 
     pub fn prove_account(&self, id: AccountId) -> Option<AccountProof> {

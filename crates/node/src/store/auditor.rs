@@ -51,10 +51,9 @@ impl StateAuditor for GuardAuditor {
         let table =
             TableLayout::find(page.table).and_then(TableLayout::get_table).expect("a page has a table");
         self.guard.inspect_auditor(|auditor| {
-            for (index, record) in
-                (page.index * PAGE_RECORDS..).zip(records.chunks_mut(page.get_record_size()))
-            {
-                record.copy_from_slice(&auditor.get_record(table, index).expect("a finalized record exists"));
+            // The export is verified as a whole, so a page that stays wrong only costs another attempt.
+            if let Err(mismatch) = auditor.read_records(table, page.index * PAGE_RECORDS, records) {
+                tracing::error!(%mismatch, "a page cannot be exported");
             }
             auditor.get_head().height
         })

@@ -11,7 +11,8 @@ use mesa_storage::{PackedSnapshot, RecordObserver};
 use mesa_types::GenesisValidators;
 use mesa_types::state::{Account, Wallet};
 
-use crate::NodeSettings;
+use crate::threads::Supervisor;
+use crate::{NodeSettings, RestartRequired};
 
 /// What is computed from each piece of the wallets and accounts while it is in the cache.
 struct Digests {
@@ -72,6 +73,7 @@ impl LoadedState {
         self,
         settings: &NodeSettings<'_>,
         uses_library_verifier: bool,
+        supervisor: &Supervisor,
         handle_event: impl FnMut(GuardEvent) + Send + 'static,
     ) -> anyhow::Result<GuardedState> {
         let Self { snapshot, auditor, digests: Digests { trees, sums } } = self;
@@ -80,7 +82,13 @@ impl LoadedState {
             strategy: settings.tuning.execution_strategy,
             incident_directory: settings.get_incident_directory(),
         };
+        let supervisor = supervisor.clone();
+        let handle_corruption = Box::new(move |mismatch| {
+            tracing::error!(%mismatch, "the state in memory is corrupted, so the node signs nothing and restarts");
+            supervisor.report_fatal_error(RestartRequired::CorruptedState.into());
+        });
         let state = SharedState {
+            handle_corruption,
             genesis: &GenesisValidators::new(settings.genesis),
             genesis_json: &serde_json::to_vec(settings.genesis)?,
             tables: &snapshot.tables,

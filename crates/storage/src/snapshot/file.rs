@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytemuck::Pod;
-use mesa_auditor::{Auditor, PreloadedTables, RecordSink, SnapshotError};
+use mesa_auditor::{Auditor, HashedTables, RecordSink, SnapshotError};
 use mesa_memory::{BaseTables, PackedRecords, PackedTables, Record};
 use mesa_types::state::{Account, Global, Market, MarketTables, Order, Seat, StateTables, Wallet};
 use mesa_types::tables::{MAX_SNAPSHOT_VERSION, SnapshotSection, iter_snapshot_sections};
@@ -15,6 +15,7 @@ use mesa_types::{BlockId, BlockResult, ChainId, Genesis, Governance, Hash, Slot,
 
 use super::content::SnapshotContent;
 use super::diff::DIFF_MAGIC;
+use crate::BaseGroups;
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{NamedFile, check_version, encode};
 use crate::segments::MANIFEST_MAGIC;
@@ -158,12 +159,13 @@ impl PackedSnapshot {
             };
             Self::read_observed(SnapshotReader { offset: 0, ..reader }, observe_wallets, observe_accounts)
         };
-        let (tables, snapshot) = PreloadedTables::load(lengths.map(|length| length as usize), read_records)
+        let (tables, snapshot) = HashedTables::load(lengths.map(|length| length as usize), read_records)
             .add_context("load", path)?;
         let snapshot = snapshot?;
-        match Auditor::load_confirmed_state(
+        match Auditor::load_with_source(
             prefix.as_slice().chain(SnapshotContent::read_from(content, later_offset)),
             tables,
+            Arc::new(BaseGroups(snapshot.tables.base.clone())),
         ) {
             Ok(auditor) => Ok((snapshot, auditor, observer)),
             Err(SnapshotError::Io(error)) => Err(StorageError::from_read_error(path, error)),
