@@ -80,6 +80,7 @@ fn derive_keys() -> ValidatorKeys {
 impl TestChain {
     pub fn start(configure: fn(&mut StateTables), fault: StoreFault) -> Self {
         let mut chain = Chain::new(PROFILE.wallet_count, configure);
+        chain.rules_version = RuleSet::MAX_VERSION;
         let genesis = Genesis {
             version: 1,
             rules_version: None,
@@ -191,10 +192,11 @@ impl Drop for TestChain {
 impl Producer {
     /// Runs a random child of the tip on both executors.
     fn execute_block(&mut self) -> ExecutedBlock {
+        self.chain.time_ms = 1000 * (self.chain.height + 1);
         let entry_count = self.random.random_range(0..12);
         let entries = Generator::new(&mut self.random, PROFILE, &self.chain).generate_entries(entry_count);
         let draft = self.chain.build_block(&entries);
-        let header = BlockHeader { timestamp_ms: 1000 * (self.chain.height + 1), ..*draft.get_header() };
+        let header = *draft.get_header();
         let block = Block::new(&self.node.chain_id, header, draft.get_payload().clone()).unwrap();
         let checker = self.auditor.get_checker();
         let checked = checker.check_block_with_verdicts(

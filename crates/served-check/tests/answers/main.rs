@@ -28,7 +28,7 @@ const SUBJECTS: &str = "getSlot getBalance getBalances getWallet getNonces getAs
     getBalancesAtHeight getFills getHold findWallets getPostings \
     slot block transactions book_snapshot book_delta trades orders_snapshot orders";
 const EVENTS: &str = "fee debit credit wallet_opened account_opened asset_created market_created order_placed \
-    order_cancelled fill hold_placed hold_closed";
+    order_cancelled fill hold_placed hold_closed timed_hold_placed payment_recorded payment_log_resized";
 /// Fields that state no fact about the ledger, or that only route a message.
 const UNCHECKED_FIELDS: [&str; 8] =
     ["error", "node", "genesis", "stale", "nextCursor", "subscription", "missingNonce", "maxRulesVersion"];
@@ -242,6 +242,8 @@ fn an_omission_in_a_search_is_reported() {
         ("getFills", "/result/value/items", Value::Array(Vec::new())),
         ("getHold", "/result/value/hold", Value::Null),
         ("getHold", "/result/value/ending", Value::Null),
+        ("getPayments", "/result/value/0/status", "not_found".into()),
+        ("getPaymentRecords", "/result/value/records", "".into()),
     ];
     for (method, pointer, replacement) in omissions {
         let (chain, start_time) = (TestChain::start(|_| {}, |_| {}), Instant::now());
