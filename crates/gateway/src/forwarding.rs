@@ -15,7 +15,7 @@ use mesa_node::admission::{OVERLOADED, validate_transactions};
 use mesa_rpc::{Admission, Refusal, RpcServer};
 use mesa_storage::{ChainStore, ReadLevel};
 use mesa_types::block::LATEST_RULES_VERSION;
-use mesa_types::{Envelope, ExecutedBlock};
+use mesa_types::{ExecutedBlock, TransactionSummary};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -83,16 +83,16 @@ impl Forwarding {
         let committee = self.sets.get_committee(self.store.get_position(ReadLevel::Confirmed).slot);
         let (entries, rules_version) =
             (transactions.iter().map(AsRef::as_ref), self.rules_version.load(Ordering::Relaxed));
-        let (slot, verdicts) = validate_transactions(&committee, &self.store, rules_version, entries);
+        let (clock, verdicts) = validate_transactions(&committee, &self.store, rules_version, entries);
         wait_for_predecessors();
         let (mut pending, mut results) = (self.pending.lock(), Vec::with_capacity(verdicts.len()));
         for verdict in verdicts {
             results.push(verdict.and_then(|(transaction, sender)| {
                 let (admission, tag) = (
-                    Admission { id: transaction.id, envelope: transaction.envelope },
+                    Admission { id: transaction.id, summary: transaction.summary },
                     compute_tag(&transaction.id),
                 );
-                if pending.insert_transaction(admission, transaction.bytes.clone(), sender, slot)?
+                if pending.insert_transaction(admission, transaction.bytes.clone(), sender, clock)?
                     && self.forwarder.submit_transaction(tag, transaction.bytes).is_err()
                 {
                     pending.remove_transaction(tag);
@@ -114,22 +114,21 @@ impl Forwarding {
         self.rules_version.store(header.rules_version, Ordering::Relaxed);
         pending.start_slot(header.slot);
         for (entry, receipt) in block.iter_entries().zip(receipts.iter()) {
-            if let Some(envelope) = Envelope::peek(entry).filter(|_| !receipt.get_code().is_rejection()) {
-                pending.advance_sequence(envelope.get_permanent_sequence(), envelope.nonce.saturating_add(1));
+            if let Some(summary) =
+                TransactionSummary::peek(entry).filter(|_| !receipt.get_code().is_rejection())
+            {
+                pending.advance_sequence(summary.sequence, summary.nonce.saturating_add(1));
             }
         }
         if !header.height.is_multiple_of(SWEEP_INTERVAL_HEIGHTS) {
             return;
         }
         let state = self.store.read_state(ReadLevel::Confirmed);
-        pending.remove_ended(header.slot, |sequence| state.get_nonce(sequence).unwrap_or(0));
+        pending.remove_ended(header.get_clock(), |sequence| state.get_nonce(sequence).unwrap_or(0));
         drop(state);
         let mut dropped = pending.remove_excess_blocked();
-        for backlog in dropped.chunk_by(|left, right| {
-            left.envelope.get_permanent_sequence() == right.envelope.get_permanent_sequence()
-        }) {
-            self.forwarder
-                .cancel_transactions(backlog[0].envelope.get_permanent_sequence(), backlog[0].envelope.nonce);
+        for backlog in dropped.chunk_by(|left, right| left.summary.sequence == right.summary.sequence) {
+            self.forwarder.cancel_transactions(backlog[0].summary.sequence, backlog[0].summary.nonce);
         }
         let reports = pending.take_false_reports(header.height);
         for endpoint in BTreeSet::from_iter(reports.iter().map(|(endpoint, ..)| *endpoint)) {

@@ -7,9 +7,11 @@ use std::ops::{Add, Sub};
 use std::time::Instant;
 
 use bytes::Bytes;
-use mesa_node::admission::{OVERLOADED, QueuePosition, SenderState, has_discard_capacity};
+use mesa_node::admission::{KeyGroups, OVERLOADED, QueuePosition, SenderState, Usage, has_discard_capacity};
 use mesa_rpc::{Admission, PendingStatus, Refusal};
-use mesa_types::{AccountId, Envelope, SequenceId, Slot, Transaction, TransactionId};
+use mesa_types::{
+    AccountId, BlockClock, PublicKey, SequenceId, Slot, Transaction, TransactionId, TransactionSummary,
+};
 
 use crate::forwarding_limit::ForwardingLimit;
 
@@ -63,6 +65,32 @@ struct PendingEntry {
     is_runnable: bool,
 }
 
+/// Returns the sender's key in the transaction `bytes`, if its sequence is temporary.
+fn find_group_key(summary: &TransactionSummary, bytes: &[u8]) -> Option<PublicKey> {
+    summary.sequence.is_temporary().then(|| Transaction::peek_sender_key(bytes))?
+}
+
+impl PendingEntry {
+    /// Applies `update` to the usage of the entry's key if its sequence is temporary, given the fee that its sender pays.
+    fn update_group(&self, groups: &mut KeyGroups, update: impl FnOnce(&mut Usage, u128)) {
+        let summary = &self.admission.summary;
+        if let Some(key) = find_group_key(summary, &self.bytes) {
+            let fee = if Transaction::peek_sponsor(&self.bytes).is_some() { 0 } else { summary.fee.into() };
+            groups.update_usage(summary.sequence, key, |usage| update(usage, fee));
+        }
+    }
+}
+
+fn add_blocked(usage: &mut Usage, fee: u128) {
+    usage.blocked_unit_count += 1;
+    usage.blocked_fee_total += fee;
+}
+
+fn subtract_blocked(usage: &mut Usage, fee: u128) {
+    usage.blocked_unit_count -= 1;
+    usage.blocked_fee_total -= fee;
+}
+
 /// Sums of pending fees. None is 0.
 struct FeeTotals<K>(HashMap<K, u128>);
 
@@ -88,21 +116,31 @@ struct PendingEntries {
     sequence_fees: FeeTotals<(SequenceId, AccountId)>,
     /// The sponsored fees by fee account. A sender can keep a transaction blocked for good, so blocked ones do not count.
     sponsored_fees: FeeTotals<AccountId>,
+    /// The temporary sequences of one key share its funds and one sender's part of the capacity.
+    key_groups: KeyGroups,
 }
 
 impl PendingEntries {
     fn insert_entry(&mut self, tag: u64, admission: Admission, bytes: Bytes, start_slot: Slot) {
-        let envelope @ Envelope { fee, fee_account, .. } = admission.envelope;
-        self.by_tag
-            .insert(tag, PendingEntry { admission, bytes, start_slot, report: None, is_runnable: false });
-        self.sequence_fees.update_total((envelope.get_permanent_sequence(), fee_account), fee, u128::add);
+        let summary @ TransactionSummary { fee, fee_account, .. } = admission.summary;
+        let entry = PendingEntry { admission, bytes, start_slot, report: None, is_runnable: false };
+        entry.update_group(&mut self.key_groups, |usage, fee| {
+            (usage.unit_count, usage.fee_total) = (usage.unit_count + 1, usage.fee_total + fee);
+            add_blocked(usage, fee);
+        });
+        self.by_tag.insert(tag, entry);
+        self.sequence_fees.update_total((summary.sequence, fee_account), fee, u128::add);
     }
 
     fn remove_entry(&mut self, tag: u64) -> Option<PendingEntry> {
         self.set_runnable(tag, false);
         let entry = self.by_tag.remove(&tag)?;
-        let envelope @ Envelope { fee, fee_account, .. } = entry.admission.envelope;
-        self.sequence_fees.update_total((envelope.get_permanent_sequence(), fee_account), fee, u128::sub);
+        entry.update_group(&mut self.key_groups, |usage, fee| {
+            (usage.unit_count, usage.fee_total) = (usage.unit_count - 1, usage.fee_total - fee);
+            subtract_blocked(usage, fee);
+        });
+        let summary @ TransactionSummary { fee, fee_account, .. } = entry.admission.summary;
+        self.sequence_fees.update_total((summary.sequence, fee_account), fee, u128::sub);
         Some(entry)
     }
 
@@ -111,9 +149,10 @@ impl PendingEntries {
             return;
         };
         entry.is_runnable = is_runnable;
+        entry.update_group(&mut self.key_groups, if is_runnable { subtract_blocked } else { add_blocked });
         self.runnable_count = if is_runnable { self.runnable_count + 1 } else { self.runnable_count - 1 };
         if Transaction::peek_sponsor(&entry.bytes).is_some() {
-            let Envelope { fee, fee_account, .. } = entry.admission.envelope;
+            let TransactionSummary { fee, fee_account, .. } = entry.admission.summary;
             self.sponsored_fees.update_total(
                 fee_account,
                 fee,
@@ -123,17 +162,17 @@ impl PendingEntries {
     }
 
     /// Returns the fees that precede the transaction `bytes` on its fee account, as a validator counts them.
-    /// `own_total` is that of its own sequence.
-    fn sum_reserved_fees(&self, bytes: &[u8], envelope: &Envelope, own_total: u128) -> u128 {
-        let fee_account = envelope.fee_account;
+    /// `own_total` is that of its own sequence, or of its key's temporary sequences.
+    fn sum_reserved_fees(&self, bytes: &[u8], summary: &TransactionSummary, own_total: u128) -> u128 {
+        let fee_account = summary.fee_account;
         let sponsored_total = self.sponsored_fees.get_total(fee_account);
         let Some(sponsor) = Transaction::peek_sponsor(bytes) else { return own_total + sponsored_total };
         let get_total = |sequence| self.sequence_fees.get_total((sequence, fee_account));
-        let others = SequenceId::list_both(sponsor)
-            .into_iter()
-            .filter(|other| *other != envelope.get_permanent_sequence());
+        let others = SequenceId::list_both(sponsor).into_iter().filter(|other| *other != summary.sequence);
         // Both of the other totals have the sequence's runnable transactions.
-        others.map(get_total).sum::<u128>() + own_total.max(sponsored_total)
+        others.map(get_total).sum::<u128>()
+            + self.key_groups.sum_runnable_fees(sponsor)
+            + own_total.max(sponsored_total)
     }
 }
 
@@ -149,8 +188,13 @@ pub(crate) struct PendingTable {
 impl PendingTable {
     pub fn new(capacity: usize) -> Self {
         let (sequence_fees, sponsored_fees) = (FeeTotals(HashMap::new()), FeeTotals(HashMap::new()));
-        let entries =
-            PendingEntries { by_tag: HashMap::new(), runnable_count: 0, sequence_fees, sponsored_fees };
+        let entries = PendingEntries {
+            by_tag: HashMap::new(),
+            runnable_count: 0,
+            sequence_fees,
+            sponsored_fees,
+            key_groups: KeyGroups::default(),
+        };
         Self {
             entries,
             sequences: HashMap::new(),
@@ -175,9 +219,12 @@ impl PendingTable {
         self.entries.runnable_count >= self.limit.get_limit()
     }
 
-    /// Returns the position that a transaction with `envelope` would have. Only a validator finds a backlog, by refusing it.
-    pub fn find_position(&self, envelope @ &Envelope { nonce, .. }: &Envelope) -> QueuePosition {
-        let pending = self.sequences.get(&envelope.get_permanent_sequence());
+    /// Returns the position that a transaction with `summary` would have. Only a validator finds a backlog, by refusing it.
+    pub fn find_position(
+        &self,
+        summary @ &TransactionSummary { nonce, .. }: &TransactionSummary,
+    ) -> QueuePosition {
+        let pending = self.sequences.get(&summary.sequence);
         match pending.filter(|pending| nonce >= pending.missing_nonce && !pending.tags.contains_key(&nonce)) {
             Some(pending)
                 if nonce > pending.missing_nonce && self.confirmed_slot < pending.refusal_end_slot =>
@@ -189,24 +236,21 @@ impl PendingTable {
         }
     }
 
-    /// Adds `admission`, with the state of its sender after `slot`. Returns false if it is pending already.
+    /// Adds `admission`, with the state of its sender after the block of `clock`. Returns false if it is pending already.
     pub fn insert_transaction(
         &mut self,
         admission: Admission,
         bytes: Bytes,
         SenderState { nonce: next_nonce, fee_funds }: SenderState,
-        slot: Slot,
+        clock: BlockClock,
     ) -> Result<bool, Refusal> {
-        let (sequence, nonce, tag) = (
-            admission.envelope.get_permanent_sequence(),
-            admission.envelope.nonce,
-            compute_tag(&admission.id),
-        );
+        let (sequence, nonce, tag) =
+            (admission.summary.sequence, admission.summary.nonce, compute_tag(&admission.id));
         // The state may be ahead of this table, and its balance already lacks those blocks' fees.
         self.advance_sequence(sequence, next_nonce);
         match self.find_tag(sequence, nonce).map(|tag| self.entries.by_tag[&tag].admission) {
             Some(pending) if pending.id == admission.id => return Ok(false),
-            Some(pending) if pending.envelope.expiry.get_last_slot() > slot => {
+            Some(pending) if !pending.summary.expiry.is_due(clock) => {
                 return Err(Refusal::NonceConflict { nonce, pending_id: pending.id });
             }
             Some(expired) => drop(self.remove_transaction(compute_tag(&expired.id))),
@@ -218,15 +262,24 @@ impl PendingTable {
         }
         let pending = self.sequences.get(&sequence);
         // A validator lets a lower nonce take the funds of later ones, so only the highest is compared with the sum.
-        let Envelope { fee, fee_account, .. } = admission.envelope;
+        let TransactionSummary { fee, fee_account, .. } = admission.summary;
         let own_total = pending
             .filter(|pending| pending.tags.range(nonce..).next().is_none())
             .map_or(0, |_| self.entries.sequence_fees.get_total((sequence, fee_account)));
-        let reserved_fees = self.entries.sum_reserved_fees(&bytes, &admission.envelope, own_total);
+        let is_blocked = nonce > pending.map_or(0, |pending| pending.missing_nonce).max(next_nonce);
+        let group = find_group_key(&admission.summary, &bytes)
+            .map(|key| self.entries.key_groups.get_usage(sequence.wallet, key));
+        // One sequence's nonce gap must not reserve the funds of the others.
+        let shared_total =
+            group.filter(|_| Transaction::peek_sponsor(&bytes).is_none()).map_or(own_total, |group| {
+                group.fee_total - if is_blocked { 0 } else { group.blocked_fee_total }
+            });
+        let reserved_fees = self.entries.sum_reserved_fees(&bytes, &admission.summary, shared_total);
         let available = u128::from(fee_funds).saturating_sub(reserved_fees) as u64;
         if fee > available {
             // A later state's balance may already lack the fees of other sequences.
-            let is_uncertain = slot > self.confirmed_slot && own_total + u128::from(fee) <= fee_funds.into();
+            let is_uncertain =
+                clock.slot > self.confirmed_slot && own_total + u128::from(fee) <= fee_funds.into();
             return Err(match is_uncertain {
                 true => Refusal::Unavailable(OVERLOADED),
                 false => Refusal::FeeUnaffordable { fee, available },
@@ -234,16 +287,21 @@ impl PendingTable {
         }
         // A large sender may hold as much as remains free outside the last eighth, and transactions behind a nonce gap
         // leave half of the capacity free.
-        let reserved_count = match pending.map_or(0, |pending| pending.tags.len()) {
-            _ if nonce == next_nonce => 0,
-            count if pending.is_none_or(|pending| nonce > pending.missing_nonce) => count + self.capacity / 2,
+        let held_count = match group {
+            Some(group) => group.unit_count - if is_blocked { 0 } else { group.blocked_unit_count },
+            None if nonce == next_nonce => 0,
+            None => pending.map_or(0, |pending| pending.tags.len()),
+        };
+        let is_first = nonce == next_nonce && held_count == 0;
+        let reserved_count = match held_count {
+            count if is_blocked => count + self.capacity / 2,
             count if count <= self.capacity / SMALL_SENDER_DIVISOR => 0,
             count => count.max(self.capacity / 8),
         };
         let occupancy = self.count_transactions();
         let blocked_count = occupancy - self.entries.runnable_count;
         if occupancy + reserved_count >= self.capacity
-            || !has_discard_capacity(&bytes, nonce == next_nonce, occupancy, blocked_count, self.capacity)
+            || !has_discard_capacity(&bytes, is_first, occupancy, blocked_count, self.capacity)
             || self.entries.by_tag.contains_key(&tag)
         {
             return Err(Refusal::Unavailable(OVERLOADED));
@@ -260,15 +318,15 @@ impl PendingTable {
     }
 
     pub fn find_status(&self, id: &TransactionId) -> Option<PendingStatus> {
-        let envelope = self
+        let summary = self
             .entries
             .by_tag
             .get(&compute_tag(id))
             .filter(|entry| entry.admission.id == *id)?
             .admission
-            .envelope;
-        let missing_nonce = self.sequences[&envelope.get_permanent_sequence()].missing_nonce;
-        Some(PendingStatus { missing_nonce: (missing_nonce < envelope.nonce).then_some(missing_nonce) })
+            .summary;
+        let missing_nonce = self.sequences[&summary.sequence].missing_nonce;
+        Some(PendingStatus { missing_nonce: (missing_nonce < summary.nonce).then_some(missing_nonce) })
     }
 
     pub fn record_report(&mut self, tag: u64, report: OutcomeReport) {
@@ -313,14 +371,14 @@ impl PendingTable {
             let report = entry.report.take_if(|report| report.height <= height)?;
             Some((report.endpoint, entry.admission, entry.bytes.clone()))
         }));
-        reports.sort_unstable_by_key(|(_, admission, _)| admission.envelope.nonce);
+        reports.sort_unstable_by_key(|(_, admission, _)| admission.summary.nonce);
         reports
     }
 
     /// Removes a transaction that the validators have refused.
     pub fn remove_refused(&mut self, tag: u64) -> Option<Admission> {
         let admission = self.remove_transaction(tag)?;
-        if let Some(pending) = self.sequences.get_mut(&admission.envelope.get_permanent_sequence()) {
+        if let Some(pending) = self.sequences.get_mut(&admission.summary.sequence) {
             pending.refusal_end_slot = Slot(self.confirmed_slot.0 + REFUSAL_SLOTS);
         }
         Some(admission)
@@ -328,19 +386,16 @@ impl PendingTable {
 
     /// Removes a transaction whose nonce is not consumed.
     pub fn remove_transaction(&mut self, tag: u64) -> Option<Admission> {
-        let admission @ Admission { envelope, .. } = self.entries.remove_entry(tag)?.admission;
-        let pending = self
-            .sequences
-            .get_mut(&envelope.get_permanent_sequence())
-            .expect("each transaction has its sequence");
-        pending.tags.remove(&envelope.nonce);
-        if envelope.nonce < pending.missing_nonce {
-            let blocked_tags = pending.tags.range(envelope.nonce..pending.missing_nonce);
+        let admission @ Admission { summary, .. } = self.entries.remove_entry(tag)?.admission;
+        let pending = self.sequences.get_mut(&summary.sequence).expect("each transaction has its sequence");
+        pending.tags.remove(&summary.nonce);
+        if summary.nonce < pending.missing_nonce {
+            let blocked_tags = pending.tags.range(summary.nonce..pending.missing_nonce);
             blocked_tags.for_each(|(_, tag)| self.entries.set_runnable(*tag, false));
-            pending.missing_nonce = envelope.nonce;
+            pending.missing_nonce = summary.nonce;
         }
         if pending.tags.is_empty() {
-            self.sequences.remove(&envelope.get_permanent_sequence());
+            self.sequences.remove(&summary.sequence);
         }
         Some(admission)
     }
@@ -358,16 +413,13 @@ impl PendingTable {
         }
     }
 
-    /// Removes the transactions that have expired by `slot`, and those that were admitted just after their block.
-    pub fn remove_ended(&mut self, slot: Slot, get_nonce: impl Fn(SequenceId) -> u64) {
+    /// Removes the transactions that have expired by `clock`, and those that were admitted just after their block.
+    pub fn remove_ended(&mut self, clock: BlockClock, get_nonce: impl Fn(SequenceId) -> u64) {
         for sequence in Vec::from_iter(self.sequences.keys().copied()) {
             self.advance_sequence(sequence, get_nonce(sequence));
         }
-        let expired = self
-            .entries
-            .by_tag
-            .iter()
-            .filter(|(_, entry)| entry.admission.envelope.expiry.get_last_slot() <= slot);
+        let expired =
+            self.entries.by_tag.iter().filter(|(_, entry)| entry.admission.summary.expiry.is_due(clock));
         for tag in Vec::from_iter(expired.map(|(tag, _)| *tag)) {
             self.remove_transaction(tag);
         }
@@ -377,8 +429,8 @@ impl PendingTable {
 #[cfg(test)]
 mod tests {
     use mesa_types::{
-        ChainId, Instruction, MarketId, PublicKey, ShortList, Signature, TransactionBody, WalletId,
-        transaction::Authorization,
+        ChainId, Envelope, Instruction, MarketId, ShortList, Signature, TransactionBody, WalletId,
+        temporary_sequence::TemporarySequenceId, transaction::Authorization,
     };
 
     use super::*;
@@ -386,19 +438,27 @@ mod tests {
     const SENDER: SenderState = SenderState { nonce: 0, fee_funds: 1 << 20 };
 
     fn build_admission(wallet: u32, nonce: u64) -> Admission {
-        let envelope = Envelope {
-            wallet: WalletId(wallet),
-            nonce,
-            expiry: Slot(9).into(),
-            fee: 1,
-            fee_account: AccountId(0),
-        };
-        Admission { id: TransactionId(rand::random()), envelope }
+        let (sequence, expiry) = (WalletId(wallet).into(), Slot(9).into());
+        let summary = TransactionSummary { sequence, nonce, expiry, fee: 1, fee_account: AccountId(0) };
+        Admission { id: TransactionId(rand::random()), summary }
+    }
+
+    fn build_envelope(admission: &Admission) -> Envelope {
+        let TransactionSummary { sequence, nonce, expiry, fee, fee_account } = admission.summary;
+        Envelope { wallet: sequence.wallet, nonce, expiry, fee, fee_account }
+    }
+
+    fn build_clock(slot: u64) -> BlockClock {
+        BlockClock { slot: Slot(slot), time_ms: 0 }
     }
 
     fn is_table_empty(PendingTable { entries, sequences, .. }: &PendingTable) -> bool {
         let has_no_fee = entries.sequence_fees.0.is_empty() && entries.sponsored_fees.0.is_empty();
-        entries.by_tag.is_empty() && entries.runnable_count == 0 && sequences.is_empty() && has_no_fee
+        entries.by_tag.is_empty()
+            && entries.runnable_count == 0
+            && sequences.is_empty()
+            && has_no_fee
+            && entries.key_groups.is_empty()
     }
 
     #[test]
@@ -406,25 +466,25 @@ mod tests {
         let mut table = PendingTable::new(100);
         let [first, rival, second, third] = [0, 0, 1, 2].map(|nonce| build_admission(1, nonce));
         let results = [first, third, first, rival]
-            .map(|admission| table.insert_transaction(admission, Bytes::new(), SENDER, Slot(1)));
+            .map(|admission| table.insert_transaction(admission, Bytes::new(), SENDER, build_clock(1)));
         assert_eq!(
             results,
             [Ok(true), Ok(true), Ok(false), Err(Refusal::NonceConflict { nonce: 0, pending_id: first.id })]
         );
         assert_eq!(table.find_status(&third.id), Some(PendingStatus { missing_nonce: Some(1) }));
-        table.insert_transaction(second, Bytes::new(), SENDER, Slot(1)).unwrap();
-        assert_eq!(table.insert_transaction(rival, Bytes::new(), SENDER, Slot(9)), Ok(true));
+        table.insert_transaction(second, Bytes::new(), SENDER, build_clock(1)).unwrap();
+        assert_eq!(table.insert_transaction(rival, Bytes::new(), SENDER, build_clock(9)), Ok(true));
         assert_eq!(table.find_status(&third.id), Some(PendingStatus { missing_nonce: None }));
-        table.remove_ended(Slot(8), |_| 2);
+        table.remove_ended(build_clock(8), |_| 2);
         assert_eq!((table.count_transactions(), table.find_status(&second.id)), (1, None));
-        table.remove_ended(Slot(9), |_| 2);
+        table.remove_ended(build_clock(9), |_| 2);
         assert!(is_table_empty(&table));
     }
 
     #[test]
     fn a_sender_without_the_fee_takes_no_capacity() {
         let (mut table, sender) = (PendingTable::new(100), SenderState { fee_funds: 0, ..SENDER });
-        let result = table.insert_transaction(build_admission(1, 0), Bytes::new(), sender, Slot(1));
+        let result = table.insert_transaction(build_admission(1, 0), Bytes::new(), sender, build_clock(1));
         assert_eq!(result, Err(Refusal::FeeUnaffordable { fee: 1, available: 0 }));
         assert_eq!(table.count_transactions(), 0);
     }
@@ -434,14 +494,14 @@ mod tests {
         let (mut table, admissions) =
             (PendingTable::new(100), [1, 2].map(|wallet| build_admission(wallet, 0)));
         for (endpoint, admission) in admissions.into_iter().enumerate() {
-            table.insert_transaction(admission, "bytes".into(), SENDER, Slot(1)).unwrap();
+            table.insert_transaction(admission, "bytes".into(), SENDER, build_clock(1)).unwrap();
             table.record_report(
                 compute_tag(&admission.id),
                 OutcomeReport { endpoint, height: 5, time: Instant::now() },
             );
         }
         assert_eq!(table.take_false_reports(4), []);
-        table.advance_sequence(admissions[0].envelope.get_permanent_sequence(), 1);
+        table.advance_sequence(admissions[0].summary.sequence, 1);
         assert_eq!(table.take_false_reports(5), [(1, admissions[1], "bytes".into())]);
         assert_eq!((table.take_false_reports(6), table.count_transactions()), (vec![], 1));
     }
@@ -453,11 +513,11 @@ mod tests {
         for build_flood in floods {
             let mut table = PendingTable::new(100);
             (0..100).for_each(|index| {
-                drop(table.insert_transaction(build_flood(index), Bytes::new(), SENDER, Slot(1)))
+                drop(table.insert_transaction(build_flood(index), Bytes::new(), SENDER, build_clock(1)))
             });
             assert_eq!(table.count_transactions(), 50);
             assert_eq!(
-                table.insert_transaction(build_admission(200, 0), Bytes::new(), SENDER, Slot(1)),
+                table.insert_transaction(build_admission(200, 0), Bytes::new(), SENDER, build_clock(1)),
                 Ok(true)
             );
         }
@@ -468,7 +528,7 @@ mod tests {
         let mut table = PendingTable::new(100);
         let mut insert_transaction = |nonce, next_nonce, fee_funds| {
             let sender = SenderState { nonce: next_nonce, fee_funds };
-            table.insert_transaction(build_admission(1, nonce), Bytes::new(), sender, Slot(1))
+            table.insert_transaction(build_admission(1, nonce), Bytes::new(), sender, build_clock(1))
         };
         let refusal = Err(Refusal::FeeUnaffordable { fee: 1, available: 0 });
         assert_eq!(
@@ -481,6 +541,46 @@ mod tests {
         assert_eq!([4, 3].map(|nonce| insert_transaction(nonce, 3, 1)), [Ok(true), Ok(true)]);
     }
 
+    /// Inserts `nonce` of the temporary sequence `number` of wallet 1, whose deadline is at 50 ms.
+    fn insert_temporary(
+        table: &mut PendingTable,
+        number: u64,
+        nonce: u64,
+        fee_funds: u64,
+    ) -> Result<bool, Refusal> {
+        let envelope = build_envelope(&build_admission(1, nonce));
+        let mut body = TransactionBody::new(envelope, ShortList::default(), Instruction::Noop);
+        body.set_deadline(u64::MAX).sequence = Some(TemporarySequenceId { number, deadline_ms: 50 });
+        let authorization = Authorization { public_key: PublicKey::ZERO, signature: Signature::ZERO };
+        let (id, bytes) = body.encode_signed(&ChainId::ZERO, |_, _| authorization);
+        let admission = Admission { id, summary: TransactionSummary::peek(&bytes).unwrap() };
+        table.insert_transaction(admission, bytes.into(), SenderState { nonce: 0, fee_funds }, build_clock(0))
+    }
+
+    #[test]
+    fn temporary_sequences_of_one_key_share_its_funds_but_not_their_nonce_gaps() {
+        let mut table = PendingTable::new(100);
+        let results = [(0, 1), (0, 2), (1, 1), (1, 0), (2, 0), (3, 0)]
+            .map(|(number, nonce)| insert_temporary(&mut table, number, nonce, 2).is_ok());
+        assert_eq!(results, [true, true, false, true, true, false]);
+        let sender = SenderState { nonce: 0, fee_funds: 2 };
+        assert_eq!(
+            table.insert_transaction(build_admission(1, 0), Bytes::new(), sender, build_clock(0)),
+            Ok(true)
+        );
+        table.remove_ended(BlockClock { slot: Slot(1_000), time_ms: 49 }, |_| 0);
+        assert_eq!(table.count_transactions(), 4);
+        table.remove_ended(BlockClock { slot: Slot(1_001), time_ms: 50 }, |_| 0);
+        assert!(is_table_empty(&table));
+    }
+
+    #[test]
+    fn temporary_sequences_of_one_key_take_at_most_half_of_the_capacity() {
+        let mut table = PendingTable::new(100);
+        (0..100).for_each(|number| drop(insert_temporary(&mut table, number, 0, u64::MAX)));
+        assert_eq!(table.count_transactions(), 50);
+    }
+
     /// Inserts a transaction of `wallet` whose fee wallet 9 pays from 2 available units, in the state at `slot`.
     fn insert_sponsored(
         table: &mut PendingTable,
@@ -489,12 +589,12 @@ mod tests {
         slot: u64,
     ) -> Result<bool, Refusal> {
         let (mut admission, sponsor) = (build_admission(wallet, nonce), WalletId(9));
-        admission.envelope.fee_account = AccountId(9);
+        admission.summary.fee_account = AccountId(9);
         let cosigners = ShortList::try_from_iter((wallet != sponsor.0).then_some(sponsor)).unwrap();
-        let mut body = TransactionBody::new(admission.envelope, cosigners, Instruction::Noop);
+        let mut body = TransactionBody::new(build_envelope(&admission), cosigners, Instruction::Noop);
         body.is_sponsored = wallet != sponsor.0;
         let sender = SenderState { nonce: 0, fee_funds: 2 };
-        table.insert_transaction(admission, body.encode().into(), sender, Slot(slot))
+        table.insert_transaction(admission, body.encode().into(), sender, build_clock(slot))
     }
 
     #[test]
@@ -508,7 +608,7 @@ mod tests {
             assert_eq!(insert_sponsored(&mut table, wallets[2], 0, 8), Err(Refusal::Unavailable(OVERLOADED)));
             table.advance_sequence(WalletId(1).into(), 1);
             assert_eq!(insert_sponsored(&mut table, wallets[2], 0, 0), Ok(true));
-            table.remove_ended(Slot(9), |_| 0);
+            table.remove_ended(build_clock(9), |_| 0);
             assert!(is_table_empty(&table), "{wallets:?}");
         }
     }
@@ -520,7 +620,7 @@ mod tests {
         assert_eq!([1, 2].map(|nonce| insert_sponsored(&mut table, 1, nonce, 0)), [Ok(true), Ok(true)]);
         assert!(insert_first(&mut table, 2));
         let filler = build_admission(1, 0);
-        table.insert_transaction(filler, Bytes::new(), SENDER, Slot(0)).unwrap();
+        table.insert_transaction(filler, Bytes::new(), SENDER, build_clock(0)).unwrap();
         assert!(!insert_first(&mut table, 3));
         table.remove_transaction(compute_tag(&filler.id));
         assert!(insert_first(&mut table, 3));
@@ -528,7 +628,7 @@ mod tests {
         table.advance_sequence(WalletId(1).into(), 2);
         table.advance_sequence(WalletId(2).into(), 1);
         assert!(!insert_first(&mut table, 4));
-        table.remove_ended(Slot(9), |_| 0);
+        table.remove_ended(build_clock(9), |_| 0);
         assert!(is_table_empty(&table));
     }
 
@@ -537,8 +637,8 @@ mod tests {
         let (mut table, sender) = (PendingTable::new(100), SenderState { fee_funds: 2, ..SENDER });
         let results = [(0, 0), (1, 9), (2, 9), (3, 9), (3, 0)].map(|(nonce, fee_account)| {
             let mut admission = build_admission(1, nonce);
-            admission.envelope.fee_account = AccountId(fee_account);
-            table.insert_transaction(admission, Bytes::new(), sender, Slot(1)).is_ok()
+            admission.summary.fee_account = AccountId(fee_account);
+            table.insert_transaction(admission, Bytes::new(), sender, build_clock(1)).is_ok()
         });
         assert_eq!(results, [true, true, true, false, true]);
     }
@@ -547,10 +647,11 @@ mod tests {
     fn insert_backlogs(table: &mut PendingTable, wallet_count: u32) -> Vec<u64> {
         let admissions =
             (0..wallet_count).flat_map(|wallet| (0..100).map(move |nonce| build_admission(wallet, nonce)));
-        let admitted = admissions
-            .filter(|admission| table.insert_transaction(*admission, Bytes::new(), SENDER, Slot(1)).is_ok());
+        let admitted = admissions.filter(|admission| {
+            table.insert_transaction(*admission, Bytes::new(), SENDER, build_clock(1)).is_ok()
+        });
         admitted
-            .filter(|admission| admission.envelope.nonce == 0)
+            .filter(|admission| admission.summary.nonce == 0)
             .map(|admission| compute_tag(&admission.id))
             .collect()
     }
@@ -560,7 +661,8 @@ mod tests {
         let mut table = PendingTable::new(8_192);
         insert_backlogs(&mut table, 100);
         for nonce in 0..5 {
-            let result = table.insert_transaction(build_admission(100, nonce), Bytes::new(), SENDER, Slot(1));
+            let result =
+                table.insert_transaction(build_admission(100, nonce), Bytes::new(), SENDER, build_clock(1));
             assert_eq!(result, Ok(true), "nonce {nonce}");
         }
     }
@@ -571,12 +673,12 @@ mod tests {
         let batch = Instruction::build_atomic_batch([cancellation]).unwrap();
         for (wallet, nonce) in wallets.flat_map(|wallet| (0..nonce_count).map(move |nonce| (wallet, nonce))) {
             let admission = build_admission(wallet, nonce);
-            let body = TransactionBody::new(admission.envelope, ShortList::default(), batch.clone());
+            let body = TransactionBody::new(build_envelope(&admission), ShortList::default(), batch.clone());
             let (_, bytes) = body.encode_signed(&ChainId([0; 32]), |_, _| Authorization {
                 public_key: PublicKey::ZERO,
                 signature: Signature([0; 64]),
             });
-            table.insert_transaction(admission, bytes.into(), SENDER, Slot(1)).ok();
+            table.insert_transaction(admission, bytes.into(), SENDER, build_clock(1)).ok();
         }
     }
 
@@ -584,7 +686,9 @@ mod tests {
     fn blocked_transactions_leave_capacity_to_orders_with_a_discard_cost() {
         let mut table = PendingTable::new(8_192);
         for wallet in 0..4_096 {
-            table.insert_transaction(build_admission(wallet, 1), Bytes::new(), SENDER, Slot(1)).unwrap();
+            table
+                .insert_transaction(build_admission(wallet, 1), Bytes::new(), SENDER, build_clock(1))
+                .unwrap();
         }
         for (wallets, expected_count) in [(5_000..5_001, 4_096 + 20), (6_000..9_000, 6_144)] {
             insert_orders(&mut table, wallets, 20);
@@ -600,7 +704,7 @@ mod tests {
             assert_eq!(table.count_transactions(), expected_count);
         }
         assert_eq!(
-            table.insert_transaction(build_admission(9_000, 0), Bytes::new(), SENDER, Slot(1)),
+            table.insert_transaction(build_admission(9_000, 0), Bytes::new(), SENDER, build_clock(1)),
             Ok(true)
         );
     }
@@ -614,13 +718,13 @@ mod tests {
         table.remove_transaction(first_tags[5]);
         let removed = table.remove_excess_blocked();
         assert_eq!((removed.len(), table.count_transactions()), (4 * 99, 2 * 99 + 100));
-        assert!(removed.iter().all(|admission| admission.envelope.wallet != WalletId(6)));
+        assert!(removed.iter().all(|admission| admission.summary.sequence.wallet != WalletId(6)));
     }
 
     #[test]
     fn a_distant_report_is_false_only_at_the_limit_of_a_later_time() {
         let (mut table, admission, time) = (PendingTable::new(100), build_admission(1, 0), Instant::now());
-        table.insert_transaction(admission, Bytes::new(), SENDER, Slot(1)).unwrap();
+        table.insert_transaction(admission, Bytes::new(), SENDER, build_clock(1)).unwrap();
         let report_time = time + std::time::Duration::from_secs(1);
         table.record_report(
             compute_tag(&admission.id),

@@ -39,7 +39,9 @@ pub use interface::{Action, Destination, LaneCounters, MempoolConfig, PackedBloc
 pub use mempool::Mempool;
 #[cfg(feature = "fault-injection")]
 pub use mempool::faults::{FORGED_SIGNATURE, LaneFault};
-pub use outbox::{Outbox, OutboxError, PendingStatus, PendingTransaction, QueuePosition, SenderState};
+pub use outbox::{
+    KeyGroups, Outbox, OutboxError, PendingStatus, PendingTransaction, QueuePosition, SenderState, Usage,
+};
 pub use throttle::ChainProgress;
 pub use wallet_source::{MemoryWallets, WalletSource};
 pub use wallet_table::WalletTable;

@@ -15,11 +15,11 @@ use crate::pool::MIN_ENTRY_BYTES;
 
 const TRANSFER_TAG: u8 = 1;
 const ATOMIC_BATCH_TAG: u8 = 33;
-/// `cancel_order`, `replace_quotes`, `schedule_cancel` and `reduce_order`.
-const MAKER_TAGS: [u8; 4] = [12, 13, 14, 27];
-/// `place_order` and `place_expiring_order`.
-const ORDER_TAGS: [u8; 2] = [11, 28];
-/// In both orders, `time_in_force` follows the tag, the market and the quote.
+/// `cancel_order`, `replace_quotes`, `schedule_cancel`, `reduce_order` and `schedule_timed_cancel`.
+const MAKER_TAGS: [u8; 5] = [12, 13, 14, 27, 40];
+/// `place_order`, `place_expiring_order` and `place_timed_order`.
+const ORDER_TAGS: [u8; 3] = [11, 28, 39];
+/// In each order, `time_in_force` follows the tag, the market and the quote.
 const TIME_IN_FORCE_OFFSET: usize = 30;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use foldhash::HashSet;
 use mesa_consensus::window::{get_next_slot, is_last_slot};
-use mesa_types::{Block, BlockHeader, BlockId, Envelope, SequenceId, Slot, Transaction};
+use mesa_types::{Block, BlockHeader, BlockId, Slot, Transaction};
 
 use crate::discard_budget::may_exceed_budget;
 use crate::exchange::Exchange;
@@ -53,13 +53,14 @@ pub(crate) struct OmissionDetector {
 
 /// Whether every leader that has `entry` may pack it after `tip`.
 fn is_packable(entry: &[u8], wallets: &WalletTable, tip: &BlockHeader) -> bool {
-    Envelope::peek(entry).is_some_and(|Envelope { wallet, nonce, .. }| {
-        let sequence = SequenceId::from_nonce(wallet, nonce);
+    Transaction::decode(entry).is_ok_and(|transaction| {
+        let (sequence, nonce) = (transaction.get_sequence(), transaction.body.envelope.nonce);
+        let sender = wallets.identify_sender(sequence, entry);
         nonce == wallets.predict_nonce(sequence)
-            && nonce < wallets.get_nonce_limit(sequence)
-            && !wallets.has_unpaid_fee(sequence)
-    }) && Transaction::decode(entry).is_ok_and(|transaction| {
-        wallets.check_transaction(&transaction, tip.slot, tip.rules_version) == Validity::Executed
+            && nonce < wallets.get_nonce_limit(sequence, sender)
+            && !wallets.has_unpaid_fee(sender)
+            && wallets.check_transaction(&transaction, tip.get_clock(), tip.rules_version)
+                == Validity::Executed
     })
 }
 
@@ -68,10 +69,9 @@ fn is_half_full(tip: &Block, wallets: &WalletTable, config: &MempoolConfig, cost
     let (mut nonces, mut cost, mut byte_count) = (HashSet::default(), 0, 0);
     for entry in tip.iter_entries() {
         let Ok(transaction) = Transaction::decode(entry) else { continue };
-        let Envelope { wallet, nonce, .. } = transaction.body.envelope;
-        let sequence = SequenceId::from_nonce(wallet, nonce);
+        let (sequence, nonce) = (transaction.get_sequence(), transaction.body.envelope.nonce);
         if (wallets.get_nonce(sequence)..wallets.predict_nonce(sequence)).contains(&nonce)
-            && nonces.insert((wallet, nonce))
+            && nonces.insert((sequence, nonce))
         {
             cost += transaction.compute_cost_bound();
             byte_count += entry.len();

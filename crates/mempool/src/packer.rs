@@ -9,7 +9,7 @@ use bytes::Bytes;
 use foldhash::quality::FixedState;
 use foldhash::{HashMap, HashSet};
 use mesa_types::block::MAX_BLOCK_ENTRIES;
-use mesa_types::{SequenceId, Slot, Transaction, ValidatorId, WalletId};
+use mesa_types::{BlockClock, SequenceId, Slot, Transaction, ValidatorId};
 
 use crate::discard_budget::DiscardBudget;
 use crate::exchange::wire::BatchId;
@@ -24,7 +24,8 @@ const MAX_LIGHT_ENTRIES: usize = 16;
 
 /// The block to pack, and how full it may be.
 pub(crate) struct PackingRequest {
-    pub slot: Slot,
+    /// The block's slot and its final timestamp.
+    pub clock: BlockClock,
     pub rules_version: u8,
     pub max_byte_count: usize,
     /// Packing stops when the cost bounds sum to this.
@@ -69,7 +70,7 @@ struct Packer<'a> {
     request: &'a PackingRequest,
     wallets: &'a mut WalletTable,
     /// The first entries of the runs that were reached before their predecessor.
-    waiting: HashMap<(WalletId, u64), Candidate<'a>>,
+    waiting: HashMap<(SequenceId, u64), Candidate<'a>>,
     /// The sequences that the current scan leaves out.
     deferred_sequences: HashSet<SequenceId>,
     unpaid_bytes: HashMap<ValidatorId, usize>,
@@ -127,7 +128,7 @@ fn find_busy_sequences(pool: &Pool, request: &PackingRequest) -> HashSet<Sequenc
     for (origin, lane) in pool.iter_lanes() {
         let entries = lane.iter_batches().flat_map(PooledBatch::iter_pending);
         for entry in entries.take(count_skippable_runs(pool, origin, request)) {
-            *counts.entry(entry.get_sequence()).or_default() += 1;
+            *counts.entry(entry.sequence).or_default() += 1;
         }
     }
     counts.into_iter().filter(|(_, count)| *count > MAX_LIGHT_ENTRIES).map(|(sequence, _)| sequence).collect()
@@ -155,7 +156,7 @@ impl<'a, I: Iterator<Item = &'a PooledBatch>> LaneScan<I> {
         {
             if self.index == 0 {
                 batch.preload_wallets(packer.wallets);
-                packer.wallets.preload_allowances(batch.iter_pending().map(PooledEntry::get_sequence));
+                packer.wallets.preload_allowances(batch.iter_pending().map(|entry| entry.sequence));
             }
             if !packer.offer_entry(Candidate { origin: self.origin, batch, index: self.index }) {
                 self.skippable_count -= 1;
@@ -182,11 +183,11 @@ impl<'a> Packer<'a> {
             let skippable_count = count_skippable_runs(pool, origin, request);
             LaneScan { origin, first_slot, batches: batches.peekable(), index: 0, skippable_count }
         };
-        let recent_slot = Slot(request.slot.0.saturating_sub(Slot::PER_WINDOW / 2));
+        let recent_slot = Slot(request.clock.slot.0.saturating_sub(Slot::PER_WINDOW / 2));
         let mut lanes =
             VecDeque::from_iter(pool.iter_lanes().map(|(origin, _)| start_scan(origin, Slot::GENESIS)));
         // A hash, because the slot's remainder would favor the same lane in every window of this leader.
-        lanes.rotate_left(FixedState::default().hash_one(request.slot) as usize % lanes.len().max(1));
+        lanes.rotate_left(FixedState::default().hash_one(request.clock.slot) as usize % lanes.len().max(1));
         // A round must fit into the block, or the lanes that follow the busy ones would starve.
         let quantum_cost =
             (end_cost.saturating_sub(self.cost) / lanes.len().max(1) as u64).clamp(1, QUANTUM_COST);
@@ -215,47 +216,49 @@ impl<'a> Packer<'a> {
     /// Packs `candidate` if it has its sequence's next nonce, followed by the waiting runs that it unblocks. Returns
     /// whether the block or its ancestors have its nonce.
     fn offer_entry(&mut self, candidate: Candidate<'a>) -> bool {
-        let entry @ &PooledEntry { wallet, mut nonce, .. } = candidate.get_entry();
-        if self.deferred_sequences.contains(&entry.get_sequence()) {
+        let entry @ &PooledEntry { sequence, mut nonce, .. } = candidate.get_entry();
+        if self.deferred_sequences.contains(&entry.sequence) {
             return false;
         }
-        let expected_nonce = self.wallets.predict_nonce(entry.get_sequence());
+        let expected_nonce = self.wallets.predict_nonce(entry.sequence);
         if nonce > expected_nonce {
             self.insert_waiting(candidate);
         }
         let mut is_packed = nonce == expected_nonce && !self.is_full && self.append_entry(candidate);
         while is_packed && !self.waiting.is_empty() && !self.is_full {
             nonce += 1;
-            let Some(next) = self.waiting.remove(&(wallet, nonce)) else { break };
+            let Some(next) = self.waiting.remove(&(sequence, nonce)) else { break };
             is_packed = next.get_entry().is_pending() && self.append_entry(next);
             if next.get_entry().successor_count > 0 {
                 self.insert_waiting(Candidate { index: next.index + 1, ..next });
             }
         }
-        entry.nonce < self.wallets.predict_nonce(entry.get_sequence())
+        entry.nonce < self.wallets.predict_nonce(entry.sequence)
     }
 
     /// Of two runs that start with the same nonce, it keeps the longer.
     fn insert_waiting(&mut self, candidate: Candidate<'a>) {
         let entry = candidate.get_entry();
-        let waiting = self.waiting.entry((entry.wallet, entry.nonce)).or_insert(candidate);
+        let waiting = self.waiting.entry((entry.sequence, entry.nonce)).or_insert(candidate);
         if waiting.get_entry().successor_count < entry.successor_count {
             *waiting = candidate;
         }
     }
 
-    /// Appends the entry if it fits, will consume its nonce, and is within its sequence's allowance and the discard budget.
+    /// Appends the entry if it fits, will consume its nonce, and is within its sender's allowance and the discard budget.
     fn append_entry(&mut self, candidate: Candidate<'a>) -> bool {
         let (Candidate { origin, batch, .. }, entry) = (candidate, candidate.get_entry());
-        let &PackingRequest { slot, rules_version, max_byte_count, cost_target, max_cost, .. } = self.request;
+        let &PackingRequest { clock, rules_version, max_byte_count, cost_target, max_cost, .. } =
+            self.request;
         let bytes = batch.get_entry_bytes(entry);
         let Ok(transaction) = Transaction::decode(bytes) else { return false };
-        if entry.nonce >= self.wallets.get_nonce_limit(entry.get_sequence())
-            || self.wallets.check_transaction(&transaction, slot, rules_version) != Validity::Executed
+        let sender = self.wallets.identify_sender(entry.sequence, bytes);
+        if entry.nonce >= self.wallets.get_nonce_limit(entry.sequence, sender)
+            || self.wallets.check_transaction(&transaction, clock, rules_version) != Validity::Executed
         {
             return false;
         }
-        if self.wallets.has_unpaid_fee(entry.get_sequence()) {
+        if self.wallets.has_unpaid_fee(sender) {
             let unpaid_bytes = self.unpaid_bytes.entry(origin).or_default();
             if *unpaid_bytes >= UNPAID_BYTES_PER_SLOT {
                 return false;
@@ -267,7 +270,7 @@ impl<'a> Packer<'a> {
             return false;
         }
         let discard_cost = transaction.body.instruction.get_discard_cost();
-        if !self.discard_budget.try_charge_cost(entry.wallet, discard_cost) {
+        if !self.discard_budget.try_charge_cost(entry.sequence.wallet, discard_cost) {
             return false;
         }
         self.byte_count += entry.range.len();
@@ -276,7 +279,7 @@ impl<'a> Packer<'a> {
         self.is_full = self.cost >= cost_target
             || self.cost + self.discard_budget.get_spent_cost() >= max_cost
             || self.entry_count >= MAX_BLOCK_ENTRIES;
-        self.wallets.record_ordered(bytes, slot);
+        self.wallets.record_ordered(bytes, (entry.sequence, entry.nonce), clock.slot);
         match self.segments.last_mut() {
             Some(last)
                 if last.frames.as_ptr() == batch.frames.as_ptr() && last.range.end == entry.range.start =>

@@ -7,9 +7,10 @@
 //!   what recent blocks took from it, and their spare capacity.
 //! - Block space: lanes are served round-robin by cost, up to what a quorum can execute. Packing pauses while eight full blocks await confirmation.
 //! - Work that failures can discard: half of a block's cost target, of which a wallet may take as much as remains free.
-//! - Unpaid block space: a sender's unconfirmed entries are limited by the fees paid for it. While no entries go
-//!   unpaid, it has 16,384 on credit, and each unpaid entry suspends all credit for one block. After an unpaid one it
-//!   has one at a time, and all such wallets share 4 KiB per lane and slot.
+//! - Unpaid block space: a sender's unconfirmed entries are limited by the fees paid for it. A key's temporary
+//!   sequences count as one sender. While no entries go unpaid, it has 16,384 on credit, and each unpaid
+//!   entry suspends all credit for one block. After an unpaid one it has one at a time, and all such senders
+//!   share 4 KiB per lane and slot.
 //! - Batches for a peer in the same site: a quarter of a mean block per slot, and at least 32 KiB.
 //! - Stored blocks: peers are served round-robin. Up to the highest block that a peer was served, it gets 16 MiB/s.
 //! - A receiver's memory, relaying and verification on arrival: each is bounded per lane, and only the lane's entries
@@ -20,7 +21,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use mesa_types::block::Entries;
-use mesa_types::{Envelope, PayloadBuilder, SequenceId, Slot, ValidatorId, WalletId};
+use mesa_types::{PayloadBuilder, SequenceId, Slot, TransactionSummary, ValidatorId};
 
 use crate::exchange::MAX_RELAY_GROUP_SIZE;
 use crate::exchange::wire::BatchId;
@@ -54,7 +55,7 @@ enum EntryState {
 }
 
 pub(crate) struct PooledEntry {
-    pub wallet: WalletId,
+    pub sequence: SequenceId,
     pub nonce: u64,
     /// Its frame within the batch.
     pub range: Range<u32>,
@@ -69,11 +70,6 @@ impl PooledEntry {
     #[inline]
     pub fn is_pending(&self) -> bool {
         self.state == EntryState::Pending
-    }
-
-    #[inline]
-    pub fn get_sequence(&self) -> SequenceId {
-        SequenceId::from_nonce(self.wallet, self.nonce)
     }
 }
 
@@ -105,11 +101,11 @@ impl PooledBatch {
         [entries.next(), entries.next_back()]
             .into_iter()
             .flatten()
-            .any(|entry| entry.nonce < wallets.predict_nonce(entry.get_sequence()))
+            .any(|entry| entry.nonce < wallets.predict_nonce(entry.sequence))
     }
 
     pub fn preload_wallets(&self, wallets: &WalletTable) {
-        wallets.preload_wallets(self.entries.iter().map(|entry| entry.wallet));
+        wallets.preload_wallets(self.entries.iter().map(|entry| entry.sequence.wallet));
     }
 
     /// Compares the entries with the predicted nonces, and returns the length of those that became ordered.
@@ -117,7 +113,7 @@ impl PooledBatch {
         let mut ordered_bytes = 0;
         self.preload_wallets(wallets);
         for entry in self.entries.iter_mut().filter(|entry| entry.state != EntryState::Discarded) {
-            let tip_nonce = wallets.predict_nonce(entry.get_sequence());
+            let tip_nonce = wallets.predict_nonce(entry.sequence);
             let is_ordered = entry.nonce < tip_nonce;
             entry.is_leading = is_leading_nonce(entry.nonce, tip_nonce);
             if is_ordered && entry.state == EntryState::Pending {
@@ -242,9 +238,11 @@ impl Pool {
         for entry in Entries::new(&frames) {
             let start = end;
             end += (PayloadBuilder::FRAME_OVERHEAD_BYTES + entry.len()) as u32;
-            let Some(Envelope { wallet, nonce, .. }) = Envelope::peek(entry) else { return false };
+            let Some(TransactionSummary { sequence, nonce, .. }) = TransactionSummary::peek(entry) else {
+                return false;
+            };
             entries.push(PooledEntry {
-                wallet,
+                sequence,
                 nonce,
                 range: start..end,
                 successor_count: 0,
@@ -256,13 +254,13 @@ impl Pool {
             let [entry, next] = &mut entries[index - 1..=index] else {
                 unreachable!("the range has two entries")
             };
-            if next.wallet == entry.wallet && next.nonce.checked_sub(1) == Some(entry.nonce) {
+            if next.sequence == entry.sequence && next.nonce.checked_sub(1) == Some(entry.nonce) {
                 entry.successor_count = next.successor_count + 1;
             }
         }
         // Our own sequences were just read for this batch.
         for entry in entries.iter_mut().filter(|_| origin == self.validator) {
-            entry.is_leading = is_leading_nonce(entry.nonce, wallets.predict_nonce(entry.get_sequence()));
+            entry.is_leading = is_leading_nonce(entry.nonce, wallets.predict_nonce(entry.sequence));
         }
         let batch = PooledBatch { id, frames, entries, arrival_slot: self.next_slot, end_slot: None };
         let is_new = !batch.is_reached(wallets);

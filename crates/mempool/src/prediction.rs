@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
-use mesa_types::{Block, BlockId, Envelope, ExecutedBlock};
+use mesa_types::{Block, BlockId, Envelope, ExecutedBlock, TransactionSummary};
 
 use crate::WalletTable;
 
@@ -72,9 +72,11 @@ impl Prediction {
         for block in chain.into_iter().skip(self.applied_blocks.len()) {
             let envelopes = block.iter_entries().filter_map(Envelope::peek);
             self.wallets.preload_wallets(envelopes.map(|envelope| envelope.wallet));
-            block
-                .iter_entries()
-                .for_each(|entry| self.wallets.record_ordered(entry, block.get_header().slot));
+            for entry in block.iter_entries() {
+                if let Some(TransactionSummary { sequence, nonce, .. }) = TransactionSummary::peek(entry) {
+                    self.wallets.record_ordered(entry, (sequence, nonce), block.get_header().slot);
+                }
+            }
             self.push_applied(block);
         }
     }

@@ -51,7 +51,7 @@ fn unpaid_sender_stays_limited_without_a_row_and_behind_the_source() {
     let mut wallets = WalletTable::new(1, Box::new(source.clone()));
     let blocks = [0, 1, 2].map(build_unpaid_block);
     blocks[..2].iter().for_each(|executed| source.apply_delta(&executed.delta));
-    (0..3).for_each(|nonce| wallets.record_ordered(&build_entry(nonce), Slot(nonce + 1)));
+    (0..3).for_each(|nonce| wallets.record_ordered(&build_entry(nonce), (sequence, nonce), Slot(nonce + 1)));
     for executed in &blocks[..2] {
         wallets.handle_confirmed(executed);
         assert_eq!((wallets.get_nonce(sequence), wallets.predict_nonce(sequence)), (2, 3));
@@ -59,7 +59,7 @@ fn unpaid_sender_stays_limited_without_a_row_and_behind_the_source() {
     source.apply_delta(&blocks[2].delta);
     wallets.handle_confirmed(&blocks[2]);
     assert_eq!((wallets.count_rows(), wallets.predict_nonce(sequence)), (0, 3));
-    assert_eq!(wallets.get_nonce_limit(sequence), 4);
+    assert_eq!(wallets.get_nonce_limit(sequence, WALLET.into()), 4);
 }
 
 #[test]
@@ -67,8 +67,10 @@ fn restart_counts_no_earlier_nonce_as_paid() {
     let record = Wallet { nonce: 1_000, ..Wallet::default() };
     let mut running = build_table(&record);
     running.revoke_allowance(WALLET.into());
-    let (expected, actual) =
-        (running.get_nonce_limit(WALLET.into()), build_table(&record).get_nonce_limit(WALLET.into()));
+    let (expected, actual) = (
+        running.get_nonce_limit(WALLET.into(), WALLET.into()),
+        build_table(&record).get_nonce_limit(WALLET.into(), WALLET.into()),
+    );
     assert_eq!(expected, 1_001);
     assert!(
         actual <= expected + 16,
@@ -86,7 +88,7 @@ fn replays_raise_the_limit_of_a_lane_by_no_more_than_the_blocks_hold() {
     let (mut pool, mut wallets) = (Pool::new(ValidatorId(0), 1_000), build_table(&Wallet::default()));
     let idle_limit = pool.get_receive_limit(replayer);
     pool.insert_batch(origin, None, frames.clone(), &wallets);
-    wallets.record_ordered(&entry, Slot(4));
+    wallets.record_ordered(&entry, (WALLET.into(), 0), Slot(4));
     // The copies arrive after the block that ordered the entry.
     (0..5).for_each(|_| _ = pool.insert_batch(replayer, None, frames.clone(), &wallets));
     let change = TipChange { is_rebuilt: false, block_count: 1, byte_count: frames.len() };

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use mesa_types::state::{TradeSequence, Wallet};
-use mesa_types::{StateDelta, WalletId};
+use mesa_types::temporary_sequence::TemporarySequence;
+use mesa_types::{SequenceId, SequenceKind, StateDelta, WalletId};
 use parking_lot::RwLock;
 
 /// A cache that exceeds this many records is cleared.
@@ -18,12 +19,27 @@ pub trait WalletSource: Send {
 
     /// Returns the trade sequence of `wallet`, or the one that would be opened.
     fn read_trade_sequence(&self, wallet: WalletId) -> TradeSequence;
+
+    /// Returns the next nonce of the temporary `sequence`, which is 0 if it has no record.
+    fn read_temporary_nonce(&self, sequence: SequenceId) -> u64;
+}
+
+/// Iterates over the sequences whose record `delta` stores, with their next nonces.
+pub(crate) fn iter_changed_nonces(delta: &StateDelta) -> impl Iterator<Item = (SequenceId, u64)> {
+    let wallets = delta.wallets.0.iter().map(|(index, record)| (WalletId(*index).into(), record.nonce));
+    let trades = delta.trade_sequences.0.iter();
+    let temporary = delta.temporary_sequences.0.iter();
+    wallets
+        .chain(trades.map(|(_, record)| (SequenceId::new_permanent(record.wallet, true), record.nonce)))
+        .chain(temporary.filter_map(|(_, record)| Some((record.get_sequence()?, record.get_nonce()))))
 }
 
 #[derive(Default)]
 struct MemoryTables {
     wallets: HashMap<WalletId, Wallet>,
     trade_sequences: HashMap<WalletId, TradeSequence>,
+    /// By table index.
+    temporary_sequences: HashMap<u32, TemporarySequence>,
 }
 
 /// A [`WalletSource`] for simulations and tests, which have no chain store. Its clones share the records.
@@ -41,6 +57,7 @@ impl MemoryWallets {
         self.set_wallets(delta.wallets.0.iter().copied());
         let sequences = delta.trade_sequences.0.iter().map(|(_, record)| (record.wallet, *record));
         self.0.write().trade_sequences.extend(sequences);
+        self.0.write().temporary_sequences.extend(delta.temporary_sequences.0.iter().copied());
     }
 }
 
@@ -53,6 +70,12 @@ impl WalletSource for MemoryWallets {
     fn read_trade_sequence(&self, wallet: WalletId) -> TradeSequence {
         self.0.read().trade_sequences.get(&wallet).copied().unwrap_or(TradeSequence::new(wallet))
     }
+
+    fn read_temporary_nonce(&self, sequence: SequenceId) -> u64 {
+        let tables = self.0.read();
+        let mut records = tables.temporary_sequences.values();
+        records.find(|record| record.get_sequence() == Some(sequence)).map_or(0, TemporarySequence::get_nonce)
+    }
 }
 
 /// The records that were read, and that no confirmed block has changed since.
@@ -60,11 +83,14 @@ pub(crate) struct WalletCache {
     source: Box<dyn WalletSource>,
     wallets: RefCell<HashMap<WalletId, Option<Wallet>>>,
     trade_sequences: RefCell<HashMap<WalletId, TradeSequence>>,
+    /// A removal does not name its sequence, so a nonce may outlast its record. No transaction can use either.
+    temporary_nonces: RefCell<HashMap<SequenceId, u64>>,
 }
 
 impl WalletCache {
     pub fn new(source: Box<dyn WalletSource>) -> Self {
-        Self { source, wallets: RefCell::default(), trade_sequences: RefCell::default() }
+        let (wallets, trade_sequences, temporary_nonces) = Default::default();
+        Self { source, wallets, trade_sequences, temporary_nonces }
     }
 
     /// Call it for each confirmed block, so that no record is older than that block. The senders that wait for a later
@@ -72,15 +98,20 @@ impl WalletCache {
     pub fn remove_changed(&mut self, delta: &StateDelta) {
         delta.wallets.0.iter().for_each(|(index, _)| _ = self.wallets.get_mut().remove(&WalletId(*index)));
         self.trade_sequences.get_mut().clear();
+        for sequence in delta.temporary_sequences.0.iter().filter_map(|(_, record)| record.get_sequence()) {
+            self.temporary_nonces.get_mut().remove(&sequence);
+        }
     }
 
     fn clear_records(&self) {
         self.wallets.borrow_mut().clear();
         self.trade_sequences.borrow_mut().clear();
+        self.temporary_nonces.borrow_mut().clear();
     }
 
     fn enforce_limit(&self) {
-        if self.wallets.borrow().len() + self.trade_sequences.borrow().len() > MAX_CACHED_RECORDS {
+        let sequence_count = self.trade_sequences.borrow().len() + self.temporary_nonces.borrow().len();
+        if self.wallets.borrow().len() + sequence_count > MAX_CACHED_RECORDS {
             self.clear_records();
         }
     }
@@ -103,6 +134,21 @@ impl WalletCache {
         }
         self.load_wallets(std::iter::once(wallet));
         self.wallets.borrow()[&wallet].as_ref().map(read_record)
+    }
+
+    /// Returns the next nonce of `sequence`, if its wallet exists.
+    #[inline]
+    pub fn get_nonce(&self, sequence: SequenceId) -> Option<u64> {
+        let wallet_nonce = self.map_wallet(sequence.wallet, |record| record.nonce)?;
+        Some(match sequence.kind {
+            SequenceKind::Wallet => wallet_nonce,
+            SequenceKind::Trade => self.get_trade_sequence(sequence.wallet).nonce,
+            SequenceKind::Temporary(_) => {
+                self.enforce_limit();
+                let mut nonces = self.temporary_nonces.borrow_mut();
+                *nonces.entry(sequence).or_insert_with(|| self.source.read_temporary_nonce(sequence))
+            }
+        })
     }
 
     pub fn get_trade_sequence(&self, wallet: WalletId) -> TradeSequence {

@@ -1,17 +1,19 @@
 //! What origins and leaders need to know about senders. Only a sequence with unconfirmed entries has a row.
 
+use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
 
 use foldhash::{HashMap, HashSet};
 use mesa_types::receipt::RECEIPT_HEADER_BYTES;
 use mesa_types::state::TradeSequence;
 use mesa_types::{
-    Code, Envelope, Event, ExecutedBlock, PublicKey, ReceiptView, SequenceId, Slot, Transaction, WalletId,
+    BlockClock, Code, Event, ExecutedBlock, PublicKey, ReceiptView, SequenceId, Slot, Transaction,
+    TransactionSummary, WalletId,
 };
 
-use crate::allowances::Allowances;
+use crate::allowances::{Allowances, SenderId};
 use crate::credit::Credit;
-use crate::wallet_source::{WalletCache, WalletSource};
+use crate::wallet_source::{WalletCache, WalletSource, iter_changed_nonces};
 
 /// A header, a `fee` and a `wallet_recovered`. Longer receipts, such as a transfer's, need no decoding.
 const MAX_RECOVERY_RECEIPT_BYTES: usize = RECEIPT_HEADER_BYTES + 21 + 5;
@@ -23,6 +25,8 @@ const RECOVERY_RETENTION_BLOCKS: u64 = 256;
 struct Progress {
     confirmed_nonce: u64,
     tip_nonce: u64,
+    /// With the sequence, it selects the row's [`SenderId`].
+    is_trade: bool,
 }
 
 /// What a block on the chain tip would do with a transaction that has the right nonce and valid signatures.
@@ -30,7 +34,7 @@ struct Progress {
 pub(crate) enum Validity {
     Executed,
     Rejected,
-    /// It depends on a block that this validator has not confirmed.
+    /// It depends on a block that this validator has not confirmed, or on a later block's time.
     Unknown,
 }
 
@@ -39,6 +43,8 @@ pub struct WalletTable {
     records: WalletCache,
     /// The sequences whose `tip_nonce` is above their `confirmed_nonce`.
     rows: HashMap<SequenceId, Progress>,
+    /// The unconfirmed entries of all temporary sequences of each key. None is 0.
+    temporary_entry_counts: HashMap<SenderId, u64>,
     allowances: Allowances,
     min_fee: u64,
     /// The last unconfirmed slot in which each wallet may change a key.
@@ -47,8 +53,10 @@ pub struct WalletTable {
     recovery_heights: HashMap<WalletId, u64>,
     /// The wallets whose key or trade key the last confirmed block may have changed.
     rekeyed_wallets: Vec<WalletId>,
-    /// The sequences that consumed a nonce without a fee in the last confirmed block.
+    /// The permanent sequences that consumed a nonce without a fee in the last confirmed block.
     unpaid_sequences: HashSet<SequenceId>,
+    /// The keys that did so in a temporary sequence.
+    unpaid_keys: BTreeSet<(WalletId, PublicKey)>,
     credit: Credit,
 }
 
@@ -58,12 +66,14 @@ impl WalletTable {
         Self {
             records: WalletCache::new(source),
             rows: HashMap::default(),
+            temporary_entry_counts: HashMap::default(),
             allowances: Allowances::default(),
             min_fee,
             key_change_slots: HashMap::default(),
             recovery_heights: HashMap::default(),
             rekeyed_wallets: Vec::new(),
             unpaid_sequences: HashSet::default(),
+            unpaid_keys: BTreeSet::new(),
             credit: Credit::default(),
         }
     }
@@ -72,17 +82,34 @@ impl WalletTable {
     #[inline]
     fn get_progress(&self, sequence: SequenceId) -> Option<Progress> {
         self.rows.get(&sequence).copied().or_else(|| {
-            let nonce = read_nonce(&self.records, sequence)?;
-            Some(Progress { confirmed_nonce: nonce, tip_nonce: nonce })
+            let nonce = self.records.get_nonce(sequence)?;
+            Some(Progress { confirmed_nonce: nonce, tip_nonce: nonce, is_trade: false })
         })
+    }
+
+    /// Returns the owner of the allowance that the well-formed `entry` of `sequence` uses.
+    #[inline]
+    pub(crate) fn identify_sender(&self, sequence: SequenceId, entry: &[u8]) -> SenderId {
+        identify_sender(&self.records, sequence, entry)
     }
 
     /// A row that was read from a later state than the confirmed block's keeps that state's nonce.
     fn confirm_nonce(&mut self, sequence: SequenceId, nonce: u64) {
-        match self.rows.entry(sequence) {
-            Entry::Occupied(row) if nonce >= row.get().tip_nonce => _ = row.remove(),
-            Entry::Occupied(mut row) => row.get_mut().confirmed_nonce = nonce.max(row.get().confirmed_nonce),
-            Entry::Vacant(_) => {}
+        let Entry::Occupied(mut row) = self.rows.entry(sequence) else { return };
+        let Progress { confirmed_nonce, tip_nonce, is_trade } = *row.get();
+        let nonce = nonce.clamp(confirmed_nonce, tip_nonce);
+        if nonce == tip_nonce {
+            row.remove();
+        } else {
+            row.get_mut().confirmed_nonce = nonce;
+        }
+        if sequence.is_temporary() {
+            let sender = SenderId { wallet: sequence.wallet, is_trade, is_temporary: true };
+            let count = self.temporary_entry_counts.get_mut(&sender).expect("each row's entries are counted");
+            *count -= nonce - confirmed_nonce;
+            if *count == 0 {
+                self.temporary_entry_counts.remove(&sender);
+            }
         }
     }
 
@@ -91,12 +118,9 @@ impl WalletTable {
         self.records.remove_changed(&executed.delta);
         self.rekeyed_wallets.clear();
         self.unpaid_sequences.clear();
-        for (index, record) in &executed.delta.wallets.0 {
-            self.confirm_nonce(WalletId(*index).into(), record.nonce);
-        }
-        for (_, record) in &executed.delta.trade_sequences.0 {
-            self.confirm_nonce(SequenceId::new_permanent(record.wallet, true), record.nonce);
-        }
+        self.unpaid_keys.clear();
+        iter_changed_nonces(&executed.delta)
+            .for_each(|(sequence, nonce)| self.confirm_nonce(sequence, nonce));
         self.key_change_slots.retain(|_, slot| *slot > executed.block.get_header().slot);
         let height = executed.block.get_header().height;
         if height.is_multiple_of(RECOVERY_RETENTION_BLOCKS) {
@@ -105,33 +129,40 @@ impl WalletTable {
         }
         // The block receipt follows those of the entries, and has no fee.
         let iter_results = || executed.block.iter_entries().zip(executed.receipts.iter());
-        let mut consuming_sequences = Vec::with_capacity(executed.block.get_entry_count());
+        let mut consuming_senders = Vec::with_capacity(executed.block.get_entry_count());
         for (entry, _) in iter_results().filter(|(_, receipt)| !receipt.get_code().is_rejection()) {
-            consuming_sequences
-                .extend(Envelope::peek(entry).map(|envelope| envelope.get_permanent_sequence()));
+            let summary = TransactionSummary::peek(entry);
+            consuming_senders.extend(summary.map(|summary| self.identify_sender(summary.sequence, entry)));
             self.rekeyed_wallets.extend(Transaction::peek_key_change(entry));
         }
         // An unpaid entry revokes what this gives, so that it counts wherever it is in its block.
-        self.allowances.preload_sequences(consuming_sequences.iter().copied());
-        consuming_sequences.into_iter().for_each(|sequence| self.allowances.record_fee(sequence));
+        self.allowances.preload_senders(consuming_senders.iter().copied());
+        consuming_senders.into_iter().for_each(|sender| self.allowances.record_fee(sender));
         let mut unpaid_count = 0;
         for (entry, receipt) in iter_results() {
             let is_unpaid = self.is_unpaid(receipt);
             unpaid_count += u32::from(is_unpaid || receipt.get_code().is_rejection());
             if (is_unpaid
                 || receipt.get_code() == Code::UnauthorizedKey && self.is_rejected_by_recovery(entry))
-                && let Some(envelope) = Envelope::peek(entry)
+                && let Some(TransactionSummary { sequence, .. }) = TransactionSummary::peek(entry)
             {
-                self.revoke_allowance(envelope.get_permanent_sequence());
-                self.unpaid_sequences.extend(is_unpaid.then_some(envelope.get_permanent_sequence()));
+                self.revoke_allowance(self.identify_sender(sequence, entry));
+                if is_unpaid && sequence.is_temporary() {
+                    self.unpaid_keys
+                        .extend(Transaction::peek_sender_key(entry).map(|key| (sequence.wallet, key)));
+                } else if is_unpaid {
+                    self.unpaid_sequences.insert(sequence);
+                }
             }
             // Leaders do not wait for a recovery, because anyone could then stall a wallet with failing ones.
             if receipt.as_bytes().len() <= MAX_RECOVERY_RECEIPT_BYTES
                 && let Some(Event::WalletRecovered { wallet }) = receipt.iter_events().last()
             {
-                self.revoke_allowance(wallet.into());
-                if self.records.get_trade_sequence(wallet) != TradeSequence::new(wallet) {
-                    self.revoke_allowance(SequenceId::new_permanent(wallet, true));
+                let can_trade = self.records.get_trade_sequence(wallet) != TradeSequence::new(wallet);
+                for (is_trade, is_temporary) in [(false, false), (false, true), (true, false), (true, true)] {
+                    if can_trade || !is_trade {
+                        self.revoke_allowance(SenderId { wallet, is_trade, is_temporary });
+                    }
                 }
                 self.rekeyed_wallets.push(wallet);
                 self.recovery_heights.insert(wallet, height);
@@ -151,9 +182,10 @@ impl WalletTable {
     /// Whether `entry` has its sender's key and next nonce, and a recently recovered cosigner. The sender's following
     /// entries are then rejected too, without a fee. Without a recovery, the leader replaced a cosigner's authorization.
     fn is_rejected_by_recovery(&self, entry: &[u8]) -> bool {
-        Transaction::decode(entry).is_ok_and(|Transaction { body, authorizations, .. }| {
+        Transaction::decode(entry).is_ok_and(|transaction| {
+            let Transaction { body, authorizations, .. } = &transaction;
             self.has_key(body.envelope.wallet, [true; 2], &authorizations[0].public_key) == Some(true)
-                && self.get_nonce(body.envelope.get_permanent_sequence()) == body.envelope.nonce
+                && self.get_nonce(transaction.get_sequence()) == body.envelope.nonce
                 && body.iter_signers().skip(1).any(|cosigner| self.recovery_heights.contains_key(&cosigner))
         })
     }
@@ -168,8 +200,9 @@ impl WalletTable {
         Transaction::decode(entry).is_ok_and(|Transaction { body, authorizations, .. }| {
             body.iter_signers().zip(authorizations).enumerate().any(|(index, (wallet, authorization))| {
                 // Only the sender may use its trade key, and only in the sequence that it was given.
-                let is_trade_nonce = body.envelope.get_permanent_sequence().is_trade();
+                let is_trade_nonce = mesa_types::is_trade_nonce(body.envelope.nonce);
                 let is_permitted = match (index, index == 0 && self.is_granted(wallet)) {
+                    (0, is_granted) if body.get_temporary_sequence().is_some() => [true, is_granted],
                     (0, true) => [!is_trade_nonce, is_trade_nonce],
                     (0, false) => [true, !is_trade_nonce],
                     _ => [true, false],
@@ -193,30 +226,39 @@ impl WalletTable {
         })
     }
 
-    /// Limits `sequence` to one unconfirmed transaction until it pays a fee.
-    pub(crate) fn revoke_allowance(&mut self, sequence: SequenceId) {
-        if self.get_progress(sequence).is_some() {
-            self.allowances.revoke_allowance(sequence);
+    /// Limits `sender` to one unconfirmed transaction until it pays a fee.
+    pub(crate) fn revoke_allowance(&mut self, sender: SenderId) {
+        if self.records.map_wallet(sender.wallet, |_| ()).is_some() {
+            self.allowances.revoke_allowance(sender);
         }
     }
 
-    /// Whether the last transaction of `sequence` paid no fee.
-    pub(crate) fn has_unpaid_fee(&self, sequence: SequenceId) -> bool {
-        self.allowances.is_revoked(sequence)
+    /// Whether the last transaction of `sender` paid no fee.
+    pub(crate) fn has_unpaid_fee(&self, sender: SenderId) -> bool {
+        self.allowances.is_revoked(sender)
     }
 
-    /// Whether `sequence` consumed a nonce without a fee in the last confirmed block. Unlike a rejection, which also
+    /// Iterates over the keys that consumed a temporary nonce without a fee in the last confirmed block.
+    pub(crate) fn iter_unpaid_keys(&self) -> impl Iterator<Item = (WalletId, PublicKey)> {
+        self.unpaid_keys.iter().copied()
+    }
+
+    /// Whether the permanent `sequence` consumed a nonce without a fee in the last confirmed block. Unlike a rejection, which also
     /// revokes the allowance, no leader can cause that.
     pub(crate) fn has_just_missed_fee(&self, sequence: SequenceId) -> bool {
         self.unpaid_sequences.contains(&sequence)
     }
 
-    /// Returns the lowest nonce of `sequence` that must wait for further confirmations.
-    pub(crate) fn get_nonce_limit(&self, sequence: SequenceId) -> u64 {
-        self.get_progress(sequence).map_or(0, |progress| {
-            let allowance = self.allowances.get_allowance(sequence);
+    /// Returns the lowest nonce of `sequence` that must wait until further entries of its `sender` are confirmed.
+    pub(crate) fn get_nonce_limit(&self, sequence: SequenceId, sender: SenderId) -> u64 {
+        self.get_progress(sequence).map_or(0, |Progress { confirmed_nonce, tip_nonce, .. }| {
+            let allowance = self.allowances.get_allowance(sender);
             let entry_count = if allowance == 0 { 1 } else { allowance.max(self.credit.get_entry_count()) };
-            progress.confirmed_nonce.saturating_add(entry_count.into())
+            if !sender.is_temporary {
+                return confirmed_nonce.saturating_add(entry_count.into());
+            }
+            let used_count = self.temporary_entry_counts.get(&sender).copied().unwrap_or(0);
+            tip_nonce + u64::from(entry_count).saturating_sub(used_count)
         })
     }
 
@@ -238,22 +280,30 @@ impl WalletTable {
 
     /// Does the same for the allowances, which a leader needs too.
     pub(crate) fn preload_allowances(&self, sequences: impl Iterator<Item = SequenceId>) {
-        self.allowances.preload_sequences(sequences);
+        self.allowances.preload_senders(sequences.map(|sequence| SenderId {
+            wallet: sequence.wallet,
+            is_trade: sequence.is_trade(),
+            is_temporary: sequence.is_temporary(),
+        }));
     }
 
     /// Records that `entry` follows the chain tip in `slot`. If it has its sequence's next nonce, it is assumed to
     /// consume it; if it does not, the confirmation of its block rebuilds the prediction.
-    pub(crate) fn record_ordered(&mut self, entry: &[u8], slot: Slot) {
-        let Some(envelope) = Envelope::peek(entry) else { return };
-        let (sequence, tip_nonce) = (envelope.get_permanent_sequence(), envelope.nonce.saturating_add(1));
-        match self.rows.entry(sequence) {
-            Entry::Occupied(mut row) if row.get().tip_nonce == envelope.nonce => {
-                row.get_mut().tip_nonce = tip_nonce;
+    pub(crate) fn record_ordered(&mut self, entry: &[u8], (sequence, nonce): (SequenceId, u64), slot: Slot) {
+        let row = match self.rows.entry(sequence) {
+            Entry::Occupied(row) if row.get().tip_nonce == nonce => Some(row.into_mut()),
+            Entry::Vacant(row) if self.records.get_nonce(sequence) == Some(nonce) => {
+                let is_trade = identify_sender(&self.records, sequence, entry).is_trade;
+                Some(row.insert(Progress { confirmed_nonce: nonce, tip_nonce: nonce, is_trade }))
             }
-            Entry::Vacant(row) if read_nonce(&self.records, sequence) == Some(envelope.nonce) => {
-                row.insert(Progress { confirmed_nonce: envelope.nonce, tip_nonce });
+            _ => None,
+        };
+        if let Some(row) = row {
+            row.tip_nonce = nonce.saturating_add(1);
+            if sequence.is_temporary() {
+                let sender = SenderId { wallet: sequence.wallet, is_trade: row.is_trade, is_temporary: true };
+                *self.temporary_entry_counts.entry(sender).or_default() += 1;
             }
-            _ => {}
         }
         if let Some(wallet) = Transaction::peek_key_change(entry) {
             self.key_change_slots.insert(wallet, slot);
@@ -264,26 +314,30 @@ impl WalletTable {
     pub(crate) fn clear_ordered(&mut self) {
         self.key_change_slots.clear();
         self.rows.clear();
+        self.temporary_entry_counts.clear();
     }
 
     #[cfg(test)]
     pub(crate) fn count_rows(&self) -> usize {
-        self.rows.len()
+        self.rows.len() + self.temporary_entry_counts.len()
     }
 
-    /// Applies the specification's rejections to `transaction` in `slot`, except those of signatures and the nonce.
+    /// Applies the specification's rejections to `transaction` at `clock`, except those of signatures and the nonce.
     pub(crate) fn check_transaction(
         &self,
         transaction: &Transaction<'_>,
-        slot: Slot,
+        clock: BlockClock,
         rules_version: u8,
     ) -> Validity {
         let Transaction { body, authorizations, .. } = transaction;
-        if body.envelope.expiry.get_last_slot() < slot
+        if body.get_expiry().has_passed(clock)
             || body.get_min_execution_version() > rules_version
             || body.envelope.fee < body.compute_required_fee(rules_version, self.min_fee)
         {
             return Validity::Rejected;
+        }
+        if body.get_temporary_sequence().is_some_and(|sequence| sequence.is_too_long(clock.time_ms)) {
+            return Validity::Unknown;
         }
         let is_granted = || self.is_granted(body.envelope.wallet);
         let mut is_permitted = [
@@ -303,9 +357,10 @@ impl WalletTable {
     }
 }
 
-/// Returns the confirmed nonce of `sequence`, if its wallet exists.
 #[inline]
-fn read_nonce(records: &WalletCache, sequence: SequenceId) -> Option<u64> {
-    let nonce = records.map_wallet(sequence.wallet, |record| record.nonce)?;
-    Some(if sequence.is_trade() { records.get_trade_sequence(sequence.wallet).nonce } else { nonce })
+fn identify_sender(records: &WalletCache, sequence: SequenceId, entry: &[u8]) -> SenderId {
+    let (wallet, is_temporary) = (sequence.wallet, sequence.is_temporary());
+    let has_main_key =
+        || records.map_wallet(wallet, |record| record.key) == Transaction::peek_sender_key(entry);
+    SenderId { wallet, is_trade: sequence.is_trade() || is_temporary && !has_main_key(), is_temporary }
 }

@@ -2,14 +2,16 @@
 
 use bytes::Bytes;
 use mesa_crypto::{Committee, SignatureCheck, verify_signatures};
+use mesa_ledger::{check_approval, check_capacity_approval};
+pub use mesa_mempool::{KeyGroups, QueuePosition, SenderState, Usage, has_discard_capacity};
 use mesa_mempool::{Outbox, OutboxError, PendingTransaction};
-pub use mesa_mempool::{QueuePosition, SenderState, has_discard_capacity};
 use mesa_rpc::{Admission, Refusal, Unavailable};
 use mesa_storage::{ChainStore, ReadLevel, StateView};
 use mesa_types::block::LATEST_RULES_VERSION;
+use mesa_types::temporary_sequence::MAX_SEQUENCE_LIFETIME_MS;
 use mesa_types::{
-    AssetId, ChainId, Envelope, Instruction, PublicKey, SigningDomain, Slot, Transaction, TransactionBody,
-    TransactionId,
+    AssetId, BlockClock, ChainId, Envelope, Instruction, PublicKey, SequenceKind, SigningDomain, Slot,
+    Transaction, TransactionBody, TransactionId, TransactionSummary,
 };
 use parking_lot::{Mutex, MutexGuard};
 
@@ -30,7 +32,7 @@ pub fn admit_transactions(
     wait_for_predecessors: &dyn Fn(),
 ) -> Vec<Result<Admission, Refusal>> {
     let rules_version = outbox.lock().get_rules_version();
-    let (state_slot, verdicts) =
+    let (clock, verdicts) =
         validate_transactions(committee, store, rules_version, transactions.iter().map(AsRef::as_ref));
     wait_for_predecessors();
     let mut verdicts = verdicts.into_iter();
@@ -38,29 +40,33 @@ pub fn admit_transactions(
     while verdicts.len() > 0 {
         let mut outbox = outbox.lock();
         let chunk = verdicts.by_ref().take(INSERTIONS_PER_LOCK);
-        results.extend(chunk.map(|verdict| insert_transaction(&mut outbox, verdict?, state_slot)));
+        results.extend(chunk.map(|verdict| insert_transaction(&mut outbox, verdict?, clock.slot)));
         MutexGuard::unlock_fair(outbox);
     }
     results
 }
 
-/// Implements [`mesa_rpc::Node::find_backlogged`], given each envelope's position.
+/// Implements [`mesa_rpc::Node::find_backlogged`], given each transaction's position.
 pub fn find_backlogged(
     transactions: &[Bytes],
-    find_position: impl Fn(&Envelope) -> QueuePosition,
+    find_position: impl Fn(&TransactionSummary) -> QueuePosition,
 ) -> Vec<bool> {
-    let is_backlogged = |envelope| find_position(&envelope) == QueuePosition::BehindBacklog;
-    transactions.iter().map(|bytes| Envelope::peek(bytes).is_some_and(is_backlogged)).collect()
+    let is_backlogged = |summary| find_position(&summary) == QueuePosition::BehindBacklog;
+    transactions.iter().map(|bytes| TransactionSummary::peek(bytes).is_some_and(is_backlogged)).collect()
 }
 
-/// Implements [`mesa_rpc::Node::find_urgent`], given each envelope's position. Nothing behind a backlog is urgent, because
+/// Implements [`mesa_rpc::Node::find_urgent`], given each transaction's position. Nothing behind a backlog is urgent, because
 /// it would wait for that.
-pub fn find_urgent(transactions: &[Bytes], find_position: impl Fn(&Envelope) -> QueuePosition) -> Vec<bool> {
-    let is_urgent = |bytes: &Bytes| match Envelope::peek(bytes).map(|envelope| find_position(&envelope)) {
-        Some(QueuePosition::InGap) => true,
-        Some(QueuePosition::Other) => is_cancel(bytes),
-        Some(QueuePosition::BehindBacklog) | None => false,
-    };
+pub fn find_urgent(
+    transactions: &[Bytes],
+    find_position: impl Fn(&TransactionSummary) -> QueuePosition,
+) -> Vec<bool> {
+    let is_urgent =
+        |bytes: &Bytes| match TransactionSummary::peek(bytes).map(|summary| find_position(&summary)) {
+            Some(QueuePosition::InGap) => true,
+            Some(QueuePosition::Other) => is_cancel(bytes),
+            Some(QueuePosition::BehindBacklog) | None => false,
+        };
     transactions.iter().map(is_urgent).collect()
 }
 
@@ -81,7 +87,7 @@ fn insert_transaction(
     state_slot: Slot,
 ) -> Result<Admission, Refusal> {
     let (admission, nonce) =
-        (Admission { id: transaction.id, envelope: transaction.envelope }, transaction.envelope.nonce);
+        (Admission { id: transaction.id, summary: transaction.summary }, transaction.summary.nonce);
     outbox.insert_at_slot(transaction, sender, state_slot).map_err(|error| match error {
         OutboxError::NonceConsumed { expected, .. } => Refusal::NonceConsumed { nonce, next_nonce: expected },
         OutboxError::NonceTooFarAhead { limit, .. } => Refusal::NonceTooFarAhead { nonce, max_nonce: limit },
@@ -117,7 +123,7 @@ fn is_admissible_exit(body: &TransactionBody, state: &StateView<'_>, rules_versi
     let wallet = body.envelope.wallet;
     if let Instruction::RevokeTradeKey { key } = body.instruction {
         return body.is_exit(rules_version, state.get_global().min_fee)
-            && body.declares_required_resources()
+            && body.can_run_unpaid()
             && key != PublicKey::ZERO
             && state.get_wallet(wallet).is_some_and(|record| record.trade_key == key);
     }
@@ -137,31 +143,34 @@ fn is_admissible_exit(body: &TransactionBody, state: &StateView<'_>, rules_versi
     body.is_admissible_unpaid_exit(&market, &seat, has_order, get_own_asset)
 }
 
-/// Refuses an `approve_change` that would fail. Each has the cost of about 60 transfers, so a flood would stall a lane.
+/// Refuses an `approve_change` or an `approve_capacity` that would fail. Each has the cost of about 60 transfers, so a flood would stall a lane.
 fn check_change_approval(
     body: &TransactionBody,
     state: &StateView<'_>,
     committee: &Committee,
 ) -> Result<(), Refusal> {
-    let Instruction::ApproveChange(approval) = &body.instruction else { return Ok(()) };
+    if !matches!(body.instruction, Instruction::ApproveChange(_) | Instruction::ApproveCapacity(_)) {
+        return Ok(());
+    }
     let (governance, slot) = (state.get_governance(), Slot(state.get_position().slot.0 + 1));
     let (set, approvals) =
         governance.as_ref().map_or((committee.get_set(), &[][..]), |record| (&record.set, &record.approvals));
-    mesa_ledger::check_approval(
-        &committee.get_chain_id(),
-        set,
-        approvals,
-        state.get_global().min_fee,
-        slot,
-        approval,
-    )
-    .map(drop)
-    .map_err(|code| Refusal::Malformed {
-        reason: format!(
-            "the approval of validator {} would fail with {}",
-            approval.validator,
-            serde_json::json!(code)
-        ),
+    let (chain_id, min_fee) = (&committee.get_chain_id(), state.get_global().min_fee);
+    let (validator, result) = match &body.instruction {
+        Instruction::ApproveChange(approval) => {
+            (approval.validator, check_approval(chain_id, set, approvals, min_fee, slot, approval))
+        }
+        Instruction::ApproveCapacity(approval) => {
+            let number = state.get_limits().number;
+            (
+                approval.validator,
+                check_capacity_approval(chain_id, set, approvals, min_fee, slot, number, approval),
+            )
+        }
+        _ => unreachable!("other instructions have returned"),
+    };
+    result.map(drop).map_err(|code| Refusal::Malformed {
+        reason: format!("the approval of validator {validator} would fail with {}", serde_json::json!(code)),
     })
 }
 
@@ -181,14 +190,14 @@ fn append_checks(
     id
 }
 
-/// Returns the state's slot, and each valid entry with its sender.
+/// Returns the state's clock, and each valid entry with its sender.
 /// The outbox checks nonces that are not yet consumed, and fees.
 pub fn validate_transactions<'a>(
     committee: &Committee,
     store: &ChainStore,
     rules_version: u8,
     entries: impl Iterator<Item = &'a [u8]>,
-) -> (Slot, Vec<Result<ValidTransaction, Refusal>>) {
+) -> (BlockClock, Vec<Result<ValidTransaction, Refusal>>) {
     let (chain_id, mut checks) = (&committee.get_chain_id(), Vec::new());
     let decoded: Vec<_> = entries
         .map(|entry| {
@@ -208,15 +217,16 @@ pub fn validate_transactions<'a>(
             if verdicts[check_range].contains(&false) {
                 return Err(Refusal::InvalidSignature);
             }
-            let nonce = check_against_state(&transaction, &state, rules_version)?;
+            let summary = transaction.get_summary();
+            let nonce = check_against_state(&transaction, &summary, &state, rules_version)?;
             let fee_funds = read_fee_funds(&transaction.body, nonce, &state, rules_version)?;
             check_change_approval(&transaction.body, &state, committee)?;
             // A copy, because a slice would keep the whole request in memory.
-            let (envelope, bytes) = (transaction.body.envelope, Bytes::copy_from_slice(entry));
-            Ok((PendingTransaction { id, envelope, bytes }, SenderState { nonce, fee_funds }))
+            let bytes = Bytes::copy_from_slice(entry);
+            Ok((PendingTransaction { id, summary, bytes }, SenderState { nonce, fee_funds }))
         })
         .collect();
-    (state.get_position().slot, results)
+    (state.get_clock(), results)
 }
 
 /// Returns the sender's nonce.
@@ -224,12 +234,13 @@ pub fn validate_transactions<'a>(
 /// A consumed nonce is reported first, so a retry finds its receipt even after its expiry or a key rotation.
 fn check_against_state(
     transaction: &Transaction<'_>,
+    &TransactionSummary { sequence, nonce, expiry, fee, .. }: &TransactionSummary,
     state: &StateView<'_>,
     rules_version: u8,
 ) -> Result<u64, Refusal> {
-    let (envelope, mut next_nonce) = (transaction.body.envelope, 0);
+    let mut next_nonce = 0;
     let (mut uses_trade_key, mut has_policy) = (false, false);
-    let (min_fee, current_slot) = (state.get_global().min_fee, Slot(state.get_position().slot.0 + 1));
+    let (min_fee, next_block) = (state.get_global().min_fee, state.get_clock().get_next());
     for (signer_index, (wallet, authorization)) in
         transaction.body.iter_signers().zip(transaction.authorizations).enumerate()
     {
@@ -237,12 +248,12 @@ fn check_against_state(
         let is_sender = signer_index == 0;
         if is_sender {
             uses_trade_key = authorization.public_key != record.key;
-            next_nonce = match envelope.get_permanent_sequence().is_trade() {
-                true => state.get_trade_sequence(wallet).nonce,
-                false => record.nonce,
+            next_nonce = match sequence.kind {
+                SequenceKind::Wallet => record.nonce,
+                _ => state.get_nonce(sequence).ok_or(Refusal::UnknownSigner { wallet })?,
             };
-            if envelope.nonce < next_nonce {
-                return Err(Refusal::NonceConsumed { nonce: envelope.nonce, next_nonce });
+            if nonce < next_nonce {
+                return Err(Refusal::NonceConsumed { nonce, next_nonce });
             }
         }
         has_policy |= record.get_policy_index().is_some();
@@ -253,23 +264,33 @@ fn check_against_state(
             false => actual == record.key,
         };
         if !is_authorized {
-            let (sequence, is_trade) =
-                (state.get_trade_sequence(wallet), envelope.get_permanent_sequence().is_trade());
-            let has_trade_nonces = actual == record.trade_key && sequence.is_granted();
-            if is_sender && [record.key, record.trade_key].contains(&actual) && has_trade_nonces != is_trade {
-                let other_nonce = if is_trade { record.nonce } else { sequence.nonce };
-                return Err(Refusal::WrongSequence { nonce: envelope.nonce, other_nonce });
+            let trade_sequence = state.get_trade_sequence(wallet);
+            let has_trade_nonces = actual == record.trade_key && trade_sequence.is_granted();
+            let is_wrong_sequence = !sequence.is_temporary() && has_trade_nonces != sequence.is_trade();
+            if is_sender && [record.key, record.trade_key].contains(&actual) && is_wrong_sequence {
+                let other_nonce = if sequence.is_trade() { record.nonce } else { trade_sequence.nonce };
+                return Err(Refusal::WrongSequence { nonce, other_nonce });
             }
             return Err(Refusal::UnauthorizedKey { wallet, expected: record.key, actual });
         }
     }
-    if envelope.expiry.get_last_slot() < current_slot {
-        return Err(Refusal::Expired { expiry_slot: envelope.expiry.get_last_slot(), current_slot });
+    if expiry.has_passed(next_block) {
+        return Err(Refusal::Expired { expiry, next_block });
     }
     let min_version = transaction.body.get_min_execution_version();
     if rules_version < min_version {
         let reason = format!(
             "the transaction needs rules version {min_version}, but the network runs {rules_version}"
+        );
+        return Err(Refusal::Malformed { reason });
+    }
+    if let Some(id) =
+        transaction.body.get_temporary_sequence().filter(|id| id.is_too_long(next_block.time_ms))
+    {
+        let reason = format!(
+            "sequence_too_long: the sequence's deadline_ms is {}, expected at most {MAX_SEQUENCE_LIFETIME_MS} above the \
+             confirmed block's time {}",
+            id.deadline_ms, next_block.time_ms
         );
         return Err(Refusal::Malformed { reason });
     }
@@ -283,8 +304,8 @@ fn check_against_state(
         return Err(Refusal::ApprovalRequired { wallet });
     }
     let required_fee = transaction.body.compute_required_fee(rules_version, min_fee);
-    if envelope.fee < required_fee {
-        return Err(Refusal::FeeTooLow { fee: envelope.fee, min_fee: required_fee });
+    if fee < required_fee {
+        return Err(Refusal::FeeTooLow { fee, min_fee: required_fee });
     }
     Ok(next_nonce)
 }

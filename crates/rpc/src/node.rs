@@ -5,7 +5,9 @@ use futures_util::future::BoxFuture;
 use mesa_api::{ErrorCode, NodeStatus, RpcError};
 use mesa_types::masked_state::MaskedState;
 use mesa_types::state::{AccountProof, ProofQuery};
-use mesa_types::{AccountId, Envelope, PublicKey, SequenceId, Slot, TransactionId, WalletId};
+use mesa_types::{
+    AccountId, BlockClock, Expiry, PublicKey, SequenceId, TransactionId, TransactionSummary, WalletId,
+};
 
 /// The validator behind a server. The server applies its own timeout to each future.
 pub trait Node: Send + Sync + 'static {
@@ -97,8 +99,8 @@ pub trait Node: Send + Sync + 'static {
 pub struct Admission {
     /// The transaction id.
     pub id: TransactionId,
-    /// The sender, nonce and expiry.
-    pub envelope: Envelope,
+    /// The sequence, nonce and expiry.
+    pub summary: TransactionSummary,
 }
 
 /// A transaction in the mempool.
@@ -134,9 +136,10 @@ pub enum Refusal {
         reason: String,
     },
     InvalidSignature,
+    /// `next_block` is the earliest clock of a block that is not confirmed.
     Expired {
-        expiry_slot: Slot,
-        current_slot: Slot,
+        expiry: Expiry,
+        next_block: BlockClock,
     },
     FeeTooLow {
         fee: u64,
@@ -215,8 +218,11 @@ impl From<Refusal> for RpcError {
                 Name::InvalidSignature,
                 "a signature does not verify; check the chain id and the signed message",
             ),
-            Refusal::Expired { expiry_slot, current_slot } => {
-                Self::from_values(Name::Expired, "expiry_slot", expiry_slot, "at least", current_slot)
+            Refusal::Expired { expiry: Expiry::Slot(slot), next_block } => {
+                Self::from_values(Name::Expired, "expiry_slot", slot, "at least", next_block.slot)
+            }
+            Refusal::Expired { expiry: Expiry::Deadline(deadline_ms), next_block } => {
+                Self::from_values(Name::Expired, "deadline_ms", deadline_ms, "above", next_block.time_ms)
             }
             Refusal::FeeTooLow { fee, min_fee } => {
                 Self::from_values(Name::FeeTooLow, "fee", fee, "at least", min_fee)

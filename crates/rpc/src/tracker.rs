@@ -416,8 +416,8 @@ impl Tracker {
     /// Removes the watchers of `transactions`, and sends each `error`.
     fn refuse_transactions(&self, transactions: &[Admission], error: &RpcError) {
         let (mut table, mut refused) = (self.table.lock(), Vec::new());
-        for &Admission { id, envelope } in transactions {
-            let nonce_key = (envelope.get_permanent_sequence(), envelope.nonce);
+        for &Admission { id, summary } in transactions {
+            let nonce_key = (summary.sequence, summary.nonce);
             let shard = table.get_shard(nonce_key);
             for watcher in shard.watchers.remove(&nonce_key).into_iter().flatten() {
                 if watcher.submission.get_key().id == id {

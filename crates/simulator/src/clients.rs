@@ -36,7 +36,11 @@ pub(crate) fn build_transaction(wallet: usize, nonce: u64) -> PendingTransaction
     let authorization = Authorization { public_key: PublicKey::ZERO, signature: Signature::ZERO };
     let body = TransactionBody::new(envelope, ShortList::default(), Instruction::Noop);
     let (id, bytes) = body.encode_signed(&ChainId::ZERO, |_, _| authorization);
-    PendingTransaction { id, envelope, bytes: bytes.into() }
+    PendingTransaction {
+        id,
+        summary: mesa_types::TransactionSummary::from_permanent(envelope),
+        bytes: bytes.into(),
+    }
 }
 
 impl Clients {

@@ -57,7 +57,7 @@ impl FloodingClients {
                 let transaction = build_transaction(wallet, self.next_nonces[wallet]);
                 let mut outbox = running.mempool.get_outbox().lock();
                 let is_admitted = !outbox.is_congested()
-                    && outbox.find_position(&transaction.envelope) != QueuePosition::BehindBacklog
+                    && outbox.find_position(&transaction.summary) != QueuePosition::BehindBacklog
                     && outbox.insert(transaction, sender).is_ok();
                 self.next_nonces[wallet] += u64::from(is_admitted);
                 refused_count += u64::from(!is_admitted);

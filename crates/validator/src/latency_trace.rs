@@ -49,8 +49,8 @@ impl LatencyTrace {
     pub fn sample_admissions(&self, results: &[Result<Admission, Refusal>], start: Instant) {
         let offset = self.submitted_count.fetch_add(results.len(), Ordering::Relaxed).wrapping_neg()
             % SAMPLING_INTERVAL;
-        for Admission { envelope, .. } in results.iter().skip(offset).step_by(SAMPLING_INTERVAL).flatten() {
-            let (wallet, nonce) = (envelope.wallet, envelope.nonce);
+        for Admission { summary, .. } in results.iter().skip(offset).step_by(SAMPLING_INTERVAL).flatten() {
+            let (wallet, nonce) = (summary.sequence.wallet, summary.nonce);
             self.post_event(TraceEvent::Admitted { wallet, nonce, duration: start.elapsed() });
         }
     }

@@ -154,6 +154,10 @@ impl WalletSource for ConfirmedWallets {
     fn read_trade_sequence(&self, wallet: WalletId) -> TradeSequence {
         self.0.read_state(ReadLevel::Confirmed).get_trade_sequence(wallet)
     }
+
+    fn read_temporary_nonce(&self, sequence: mesa_types::SequenceId) -> u64 {
+        self.0.read_state(ReadLevel::Confirmed).get_nonce(sequence).unwrap_or(0)
+    }
 }
 
 /// Builds the mempool on the confirmed wallets. Call before the first block is confirmed in `store`.
@@ -248,7 +252,7 @@ impl MempoolService {
             deadline = self.mempool.get_next_deadline().unwrap_or(Duration::MAX).min(now + timeout);
             if !dropped.is_empty() {
                 let admissions =
-                    dropped.iter().map(|pending| Admission { id: pending.id, envelope: pending.envelope });
+                    dropped.iter().map(|pending| Admission { id: pending.id, summary: pending.summary });
                 self.server.notify_dropped(&Vec::from_iter(admissions));
             }
         }

@@ -142,7 +142,7 @@ impl Mempool {
     fn list_foreign_entries(&self) -> Vec<&[u8]> {
         let lanes = self.pool.iter_lanes().filter(|(origin, _)| *origin != self.validator);
         let entries = lanes.flat_map(|(_, lane)| lane.iter_batches()).flat_map(|batch| {
-            batch.iter_pending().map(|entry| ((entry.nonce, entry.wallet), batch.get_entry_bytes(entry)))
+            batch.iter_pending().map(|entry| ((entry.nonce, entry.sequence), batch.get_entry_bytes(entry)))
         });
         let entries = entries.filter(|(_, entry)| !entry.ends_with(&FORGED_SIGNATURE.0));
         BTreeMap::from_iter(entries).into_values().collect()

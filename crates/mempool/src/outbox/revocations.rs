@@ -30,7 +30,11 @@ impl Revocations {
     ) {
         let is_sponsor = |wallet: &WalletId| totals.sponsored_fees.get_total(*wallet) > 0;
         let iter_queues = |wallet: &WalletId| {
-            SequenceId::list_both(*wallet).into_iter().filter_map(|sequence| queues.get(&sequence))
+            let temporary = totals.key_groups.iter_wallet_sequences(*wallet);
+            SequenceId::list_both(*wallet)
+                .into_iter()
+                .chain(temporary)
+                .filter_map(|sequence| queues.get(&sequence))
         };
         let rekeyed_wallets = table.list_rekeyed_wallets().iter().copied();
         self.wallets.extend(
@@ -46,17 +50,17 @@ impl Revocations {
             false => Vec::from_iter(wallets.iter().flat_map(iter_queues)),
         };
         let is_revoked = |pending: &&PendingTransaction| {
-            (wallets.contains(&pending.envelope.wallet)
+            (wallets.contains(&pending.summary.sequence.wallet)
                 || pending.get_sponsor().is_some_and(|sponsor| wallets.contains(&sponsor)))
                 && table.has_revoked_key(&pending.bytes)
         };
-        self.excess_visit_count = searched_queues.iter().map(|queue| queue.unit_count).sum();
+        self.excess_visit_count = searched_queues.iter().map(|queue| queue.usage.unit_count).sum();
         let revoked = searched_queues.into_iter().flat_map(SequenceQueue::iter_descending).filter(is_revoked);
         // The map's order is random, and the simulator must be deterministic.
-        for (wallet, nonce) in
-            BTreeSet::from_iter(revoked.map(|pending| (pending.envelope.wallet, pending.envelope.nonce)))
+        for (sequence, nonce) in
+            BTreeSet::from_iter(revoked.map(|pending| (pending.summary.sequence, pending.summary.nonce)))
         {
-            if let Some(queue) = queues.get_mut(&SequenceId::from_nonce(wallet, nonce)) {
+            if let Some(queue) = queues.get_mut(&sequence) {
                 queue.drop_nonce(nonce, totals);
             }
         }

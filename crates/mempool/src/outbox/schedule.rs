@@ -14,6 +14,7 @@ use mesa_types::{PayloadBuilder, SequenceId, Slot, Transaction};
 
 use super::sequence_queue::SequenceQueue;
 use super::{OutboxError, PendingTransaction};
+use crate::allowances::SenderId;
 use crate::lane_limits::LaneLimits;
 use crate::pool::MIN_ENTRY_BYTES;
 use crate::{BATCH_BYTES, BATCH_LIFETIME_SLOTS, UNPAID_BYTES_PER_SLOT, WalletTable};
@@ -46,6 +47,32 @@ enum Eligibility {
     Idle,
 }
 
+/// The pending entries of this validator's lane that the next block could contain.
+#[derive(Default)]
+pub(crate) struct LaneUsage {
+    /// The length of those that have a leading nonce.
+    pub leading_bytes: usize,
+    /// The number and the length of those in the temporary sequences of each key.
+    temporary_shares: HashMap<SenderId, (u64, usize)>,
+}
+
+impl LaneUsage {
+    #[inline]
+    pub fn add_entry(&mut self, sender: SenderId, byte_count: usize, is_leading: bool) {
+        self.leading_bytes += if is_leading { byte_count } else { 0 };
+        if sender.is_temporary {
+            let share = self.temporary_shares.entry(sender).or_default();
+            *share = (share.0 + 1, share.1 + byte_count);
+        }
+    }
+
+    /// Returns the number and the length of the entries of `sender` if it has temporary sequences, and otherwise zeros.
+    #[inline]
+    fn get_temporary_share(&self, sender: SenderId) -> (u64, usize) {
+        sender.is_temporary.then(|| self.temporary_shares.get(&sender).copied()).flatten().unwrap_or_default()
+    }
+}
+
 /// The sequences that may have transactions for the lane.
 #[derive(Default)]
 pub(super) struct Schedule {
@@ -61,8 +88,7 @@ pub(super) struct Schedule {
     /// What sequences with an unpaid fee have added in this slot.
     unpaid_bytes: usize,
     pub limits: LaneLimits,
-    /// The length of the lane's pending entries that have a leading nonce.
-    leading_bytes: usize,
+    usage: LaneUsage,
     /// Whether the last block left half of the bytes that congest the lane.
     may_be_congested: bool,
 }
@@ -75,11 +101,11 @@ impl Schedule {
 
     /// Counts what waits for a block, without the sequences' backlogs, which delay only their own sequence.
     fn count_waiting_bytes(&self) -> usize {
-        self.leading_bytes + self.ready_sequences.len() * MIN_ENTRY_BYTES
+        self.usage.leading_bytes + self.ready_sequences.len() * MIN_ENTRY_BYTES
     }
 
-    pub fn set_lane_usage(&mut self, limits: LaneLimits, leading_bytes: usize, has_new_block: bool) {
-        (self.limits, self.leading_bytes) = (limits, leading_bytes);
+    pub fn set_lane_usage(&mut self, limits: LaneLimits, usage: LaneUsage, has_new_block: bool) {
+        (self.limits, self.usage) = (limits, usage);
         // Only a block changes this, so a window timeout alone congests no lane.
         if has_new_block {
             self.may_be_congested = self.count_waiting_bytes() > limits.congested_bytes / 2;
@@ -147,7 +173,7 @@ impl Schedule {
             || (has_backlog
                 && is_slow(&self.discarding_sequences)
                 && Transaction::peek_discard_cost(&transaction.bytes) > 0);
-        let is_refused = is_congested && queue.find_from(transaction.envelope.nonce).is_none();
+        let is_refused = is_congested && queue.find_from(transaction.summary.nonce).is_none();
         if is_refused { Err(OutboxError::Overloaded) } else { Ok(()) }
     }
 
@@ -194,9 +220,12 @@ impl Schedule {
         has_discard_turn: bool,
         batch: &mut PayloadBuilder,
     ) -> Eligibility {
-        let (tip_nonce, nonce_limit) = (table.predict_nonce(sequence), table.get_nonce_limit(sequence));
+        let Some(first) = queue.find_from(queue.unsent_nonce) else { return Eligibility::Idle };
+        let sender = table.identify_sender(sequence, &first.bytes);
+        let (tip_nonce, nonce_limit) =
+            (table.predict_nonce(sequence), table.get_nonce_limit(sequence, sender));
         let (has_unpaid_fee, end_bytes) =
-            (table.has_unpaid_fee(sequence), batch.get_byte_count() + QUANTUM_BYTES);
+            (table.has_unpaid_fee(sender), batch.get_byte_count() + QUANTUM_BYTES);
         let mut turn_cost = if has_discard_turn { QUANTUM_DISCARD_COST } else { 0 };
         if queue.unsent_nonce <= queue.confirmed_nonce {
             queue.append_slot = self.next_slot;
@@ -206,7 +235,7 @@ impl Schedule {
             self.skip_end_nonces.insert(sequence, tip_nonce);
         }
         while let Some(transaction) = queue.find_from(queue.unsent_nonce) {
-            let (nonce, byte_count) = (transaction.envelope.nonce, transaction.bytes.len());
+            let (nonce, byte_count) = (transaction.summary.nonce, transaction.bytes.len());
             // Another origin may hold the gap before a blocked transaction.
             let is_blocked = nonce > queue.get_missing_nonce();
             // No leader packs the successor of a key change before that is confirmed.
@@ -214,11 +243,16 @@ impl Schedule {
                 && queue
                     .find_from(nonce - 1)
                     .is_some_and(|previous| Transaction::peek_key_change(&previous.bytes).is_some());
-            if nonce >= nonce_limit || follows_key_change || (is_blocked && queue.blocked_allowance == 0) {
+            if follows_key_change || (is_blocked && queue.blocked_allowance == 0) {
                 return Eligibility::Idle;
             }
-            // A sequence may have as much in the lane as remains free, so a backlog never fills it.
-            let lane_bytes = nonce.saturating_sub(tip_nonce) as usize * byte_count;
+            // The confirmation that raises a shared limit may be another sequence's.
+            let (shared_count, shared_bytes) = self.usage.get_temporary_share(sender);
+            if nonce >= nonce_limit || sender.is_temporary && tip_nonce + shared_count >= nonce_limit {
+                return if sender.is_temporary { Eligibility::NextSlot } else { Eligibility::Idle };
+            }
+            // A sender may have as much in the lane as remains free, so a backlog never fills it.
+            let lane_bytes = shared_bytes.max(nonce.saturating_sub(tip_nonce) as usize * byte_count);
             let is_leading = is_leading_nonce(nonce, tip_nonce);
             let reserved_bytes =
                 if is_leading { lane_bytes } else { lane_bytes.max(self.limits.reserved_bytes) };
@@ -241,7 +275,9 @@ impl Schedule {
                 self.free_discard_cost = self.free_discard_cost.saturating_sub(discard_cost);
             }
             batch.push(&transaction.bytes);
-            self.leading_bytes += if is_leading && !is_blocked { byte_count } else { 0 };
+            if !is_blocked {
+                self.usage.add_entry(sender, byte_count, is_leading);
+            }
             self.unpaid_bytes += if has_unpaid_fee { byte_count } else { 0 };
             queue.blocked_allowance -= u64::from(is_blocked);
             queue.unsent_nonce = nonce + 1;

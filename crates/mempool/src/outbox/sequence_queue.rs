@@ -4,17 +4,18 @@ use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 
 use foldhash::HashMap;
-use mesa_types::{Slot, TransactionId, WalletId};
+use mesa_types::{BlockClock, SequenceId, Slot, TransactionId, WalletId};
 
 use super::PendingTransaction;
 use super::backlog::BacklogLimit;
+use super::key_groups::{KeyGroups, Usage};
 use crate::ENTRIES_PER_PAID_FEE;
 
 /// What the outbox records about the transactions of all wallets.
 #[derive(Default)]
 pub(super) struct Totals {
-    /// The wallet and nonce of each pending transaction.
-    pub ids: HashMap<TransactionId, (WalletId, u64)>,
+    /// The sequence and nonce of each pending transaction.
+    pub ids: HashMap<TransactionId, (SequenceId, u64)>,
     pub unit_count: usize,
     pub blocked_unit_count: usize,
     /// The dropped transactions whose clients have not been told.
@@ -22,6 +23,7 @@ pub(super) struct Totals {
     pub sponsored_fees: SponsoredFees,
     /// The part of `sponsored_fees` that is behind a nonce gap.
     pub blocked_sponsored_fees: SponsoredFees,
+    pub key_groups: KeyGroups,
 }
 
 /// The pending fees of each sponsor. It has no entry of 0.
@@ -34,8 +36,8 @@ impl SponsoredFees {
     }
 
     fn add_fee(&mut self, transaction: &PendingTransaction) {
-        if let Some(sponsor) = transaction.get_sponsor().filter(|_| transaction.envelope.fee > 0) {
-            *self.0.entry(sponsor).or_default() += u128::from(transaction.envelope.fee);
+        if let Some(sponsor) = transaction.get_sponsor().filter(|_| transaction.summary.fee > 0) {
+            *self.0.entry(sponsor).or_default() += u128::from(transaction.summary.fee);
         }
     }
 
@@ -43,7 +45,7 @@ impl SponsoredFees {
         if let Some(Entry::Occupied(mut total)) =
             transaction.get_sponsor().map(|sponsor| self.0.entry(sponsor))
         {
-            *total.get_mut() -= u128::from(transaction.envelope.fee);
+            *total.get_mut() -= u128::from(transaction.summary.fee);
             if *total.get() == 0 {
                 total.remove();
             }
@@ -59,12 +61,9 @@ pub(super) struct SequenceQueue {
     pub runnable: VecDeque<PendingTransaction>,
     /// The nonces above the first missing one.
     pub blocked: BTreeMap<u64, PendingTransaction>,
-    pub unit_count: usize,
-    pub blocked_unit_count: usize,
-    /// Without the sponsored fees.
-    pub fee_total: u128,
-    /// No pending transaction expires before this slot.
-    earliest_expiry_slot: Slot,
+    pub usage: Usage,
+    /// No pending transaction expires before this slot or time.
+    earliest_expiry: BlockClock,
     /// The transactions below this nonce are in the lane or in the chain.
     pub unsent_nonce: u64,
     /// The slot in which the oldest of those was appended to the lane.
@@ -86,10 +85,8 @@ impl SequenceQueue {
             progress_slot: confirmed_slot,
             runnable: VecDeque::with_capacity(1),
             blocked: BTreeMap::new(),
-            unit_count: 0,
-            blocked_unit_count: 0,
-            fee_total: 0,
-            earliest_expiry_slot: Slot(u64::MAX),
+            usage: Usage::default(),
+            earliest_expiry: BlockClock::MAX,
             unsent_nonce: confirmed_nonce,
             append_slot: confirmed_slot,
             blocked_allowance: 0,
@@ -123,17 +120,17 @@ impl SequenceQueue {
 
     /// Adds `transaction`, whose nonce is neither consumed nor pending.
     pub fn insert(&mut self, transaction: PendingTransaction, totals: &mut Totals) {
-        let (envelope, unit_count) = (transaction.envelope, transaction.count_units());
-        totals.ids.insert(transaction.id, (envelope.wallet, envelope.nonce));
-        totals.unit_count += unit_count;
-        self.unit_count += unit_count;
-        match transaction.get_sponsor() {
-            Some(_) => totals.sponsored_fees.add_fee(&transaction),
-            None => self.fee_total += u128::from(envelope.fee),
-        }
-        self.unsent_nonce = self.unsent_nonce.min(envelope.nonce);
-        self.earliest_expiry_slot = self.earliest_expiry_slot.min(envelope.expiry.get_last_slot());
-        if envelope.nonce == self.get_missing_nonce() {
+        let summary = transaction.summary;
+        totals.ids.insert(transaction.id, (summary.sequence, summary.nonce));
+        totals.unit_count += transaction.count_units();
+        totals.sponsored_fees.add_fee(&transaction);
+        self.update_usage(&transaction, totals, |usage| {
+            usage.unit_count += transaction.count_units();
+            usage.fee_total += transaction.get_own_fee();
+        });
+        self.unsent_nonce = self.unsent_nonce.min(summary.nonce);
+        self.earliest_expiry.lower_to(summary.expiry);
+        if summary.nonce == self.get_missing_nonce() {
             self.runnable.push_back(transaction);
             self.unblock_successors(totals);
         } else {
@@ -141,16 +138,36 @@ impl SequenceQueue {
         }
     }
 
+    /// Applies `update` to this queue's usage, and to that of the key of `transaction` if the sequence is temporary.
+    #[inline]
+    fn update_usage(
+        &mut self,
+        transaction: &PendingTransaction,
+        totals: &mut Totals,
+        update: impl Fn(&mut Usage),
+    ) {
+        update(&mut self.usage);
+        if let Some(key) = transaction.get_group_key() {
+            totals.key_groups.update_usage(transaction.summary.sequence, key, update);
+        }
+    }
+
     fn push_blocked(&mut self, transaction: PendingTransaction, totals: &mut Totals) {
-        self.blocked_unit_count += transaction.count_units();
+        self.update_usage(&transaction, totals, |usage| {
+            usage.blocked_unit_count += transaction.count_units();
+            usage.blocked_fee_total += transaction.get_own_fee();
+        });
         totals.blocked_unit_count += transaction.count_units();
         totals.blocked_sponsored_fees.add_fee(&transaction);
-        self.blocked.insert(transaction.envelope.nonce, transaction);
+        self.blocked.insert(transaction.summary.nonce, transaction);
     }
 
     fn take_blocked(&mut self, nonce: u64, totals: &mut Totals) -> Option<PendingTransaction> {
         let transaction = self.blocked.remove(&nonce)?;
-        self.blocked_unit_count -= transaction.count_units();
+        self.update_usage(&transaction, totals, |usage| {
+            usage.blocked_unit_count -= transaction.count_units();
+            usage.blocked_fee_total -= transaction.get_own_fee();
+        });
         totals.blocked_unit_count -= transaction.count_units();
         totals.blocked_sponsored_fees.subtract_fee(&transaction);
         Some(transaction)
@@ -166,11 +183,11 @@ impl SequenceQueue {
     fn release_transaction(&mut self, transaction: &PendingTransaction, totals: &mut Totals) {
         totals.ids.remove(&transaction.id);
         totals.unit_count -= transaction.count_units();
-        self.unit_count -= transaction.count_units();
-        match transaction.get_sponsor() {
-            Some(_) => totals.sponsored_fees.subtract_fee(transaction),
-            None => self.fee_total -= u128::from(transaction.envelope.fee),
-        }
+        totals.sponsored_fees.subtract_fee(transaction);
+        self.update_usage(transaction, totals, |usage| {
+            usage.unit_count -= transaction.count_units();
+            usage.fee_total -= transaction.get_own_fee();
+        });
     }
 
     /// Removes the transaction with `nonce`, if there is one. Its successors become blocked.
@@ -191,7 +208,7 @@ impl SequenceQueue {
 
     /// Drops the transactions with `nonce` or a higher one.
     pub fn drop_from(&mut self, nonce: u64, totals: &mut Totals) {
-        let nonces = self.iter_descending().map(|pending| pending.envelope.nonce);
+        let nonces = self.iter_descending().map(|pending| pending.summary.nonce);
         let nonces: Vec<_> = nonces.take_while(|pending_nonce| *pending_nonce >= nonce).collect();
         for nonce in nonces {
             self.drop_nonce(nonce, totals);
@@ -210,18 +227,18 @@ impl SequenceQueue {
         self.backlog_window_count
     }
 
-    /// Removes the transactions that cannot apply after `confirmed_slot`.
-    pub fn remove_expired(&mut self, confirmed_slot: Slot, totals: &mut Totals) {
-        if self.earliest_expiry_slot > confirmed_slot {
+    /// Removes the transactions that cannot apply after the block of `confirmed`.
+    pub fn remove_expired(&mut self, confirmed: BlockClock, totals: &mut Totals) {
+        if !confirmed.has_reached(self.earliest_expiry) {
             return;
         }
         let mut expired_nonces = Vec::new();
-        self.earliest_expiry_slot = Slot(u64::MAX);
-        for PendingTransaction { envelope, .. } in self.runnable.iter().chain(self.blocked.values()) {
-            if envelope.expiry.get_last_slot() <= confirmed_slot {
-                expired_nonces.push(envelope.nonce);
+        self.earliest_expiry = BlockClock::MAX;
+        for PendingTransaction { summary, .. } in self.runnable.iter().chain(self.blocked.values()) {
+            if summary.expiry.is_due(confirmed) {
+                expired_nonces.push(summary.nonce);
             } else {
-                self.earliest_expiry_slot = self.earliest_expiry_slot.min(envelope.expiry.get_last_slot());
+                self.earliest_expiry.lower_to(summary.expiry);
             }
         }
         expired_nonces.into_iter().rev().for_each(|nonce| drop(self.remove_nonce(nonce, totals)));
@@ -233,7 +250,7 @@ impl SequenceQueue {
         let earned_count = (nonce - self.confirmed_nonce).saturating_mul(ENTRIES_PER_PAID_FEE.into());
         self.blocked_allowance = self.blocked_allowance.saturating_add(earned_count);
         while let Some(transaction) =
-            self.runnable.pop_front_if(|pending| pending.envelope.nonce < nonce).or_else(|| {
+            self.runnable.pop_front_if(|pending| pending.summary.nonce < nonce).or_else(|| {
                 let first_nonce = *self.blocked.range(..nonce).next()?.0;
                 self.take_blocked(first_nonce, totals)
             })

@@ -22,7 +22,7 @@ fn build_trade(nonce: u64) -> PendingTransaction {
     let (body, authorization) =
         (build_body(WALLET, nonce), Authorization { public_key: TRADE_KEY, signature: Signature::ZERO });
     let (id, bytes) = body.encode_signed(&ChainId::ZERO, |_, _| authorization);
-    PendingTransaction { id, envelope: body.envelope, bytes: bytes.into() }
+    PendingTransaction { id, summary: TransactionSummary::peek(&bytes).unwrap(), bytes: bytes.into() }
 }
 
 /// Returns a network in which the wallet has a trade key, and its next wallet nonce is 1.

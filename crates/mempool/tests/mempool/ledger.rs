@@ -1,10 +1,12 @@
 //! Builds transactions, and executes only their signatures, keys, nonces and fees.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mesa_mempool::PendingTransaction;
 use mesa_types::block::LATEST_RULES_VERSION;
 use mesa_types::state::{TableDelta, TradeSequence, Wallet};
+use mesa_types::temporary_sequence::TemporarySequence;
 use mesa_types::transaction::Authorization;
 use mesa_types::*;
 
@@ -23,7 +25,7 @@ pub fn build_body(wallet: u32, nonce: u64) -> TransactionBody {
 pub fn sign_body(body: &TransactionBody, signature: Signature) -> PendingTransaction {
     let (id, bytes) =
         body.encode_signed(&ChainId::ZERO, |_, _| Authorization { public_key: PublicKey::ZERO, signature });
-    PendingTransaction { id, envelope: body.envelope, bytes: bytes.into() }
+    PendingTransaction { id, summary: TransactionSummary::peek(&bytes).unwrap(), bytes: bytes.into() }
 }
 
 pub fn build_edited(
@@ -52,6 +54,8 @@ pub struct Ledger {
     pub wallets: Vec<Wallet>,
     /// By wallet.
     pub trade_sequences: Vec<TradeSequence>,
+    /// Each with its table index. None is ever removed.
+    temporary_sequences: BTreeMap<SequenceId, (u32, TemporarySequence)>,
     pub fee_funds: Vec<u64>,
     /// The code of every entry so far.
     pub codes: Vec<Code>,
@@ -62,16 +66,19 @@ impl Ledger {
         Self {
             wallets: vec![Wallet::default(); WALLET_COUNT],
             trade_sequences: (0..WALLET_COUNT as u32).map(WalletId).map(TradeSequence::new).collect(),
+            temporary_sequences: BTreeMap::new(),
             fee_funds: vec![u64::MAX; WALLET_COUNT],
             codes: Vec::new(),
         }
     }
 
     pub fn get_nonce(&self, sequence @ SequenceId { wallet, .. }: SequenceId) -> u64 {
-        if sequence.is_trade() {
-            self.trade_sequences[wallet.to_index()].nonce
-        } else {
-            self.wallets[wallet.to_index()].nonce
+        match sequence.kind {
+            SequenceKind::Wallet => self.wallets[wallet.to_index()].nonce,
+            SequenceKind::Trade => self.trade_sequences[wallet.to_index()].nonce,
+            SequenceKind::Temporary(_) => {
+                self.temporary_sequences.get(&sequence).map_or(0, |(_, record)| record.get_nonce())
+            }
         }
     }
 
@@ -79,11 +86,11 @@ impl Ledger {
         self.codes.iter().filter(|other| **other == code).count()
     }
 
-    fn execute_entry(&mut self, entry: &[u8], slot: Slot) -> Code {
-        let Transaction { body, authorizations, .. } = Transaction::decode(entry).unwrap();
-        let (Envelope { nonce, expiry, fee, .. }, index) = (body.envelope, body.envelope.wallet.to_index());
-        let (sequence, is_granted) =
-            (body.envelope.get_permanent_sequence(), || self.trade_sequences[index].is_granted());
+    fn execute_entry(&mut self, entry: &[u8], clock: BlockClock) -> Code {
+        let transaction = Transaction::decode(entry).unwrap();
+        let TransactionSummary { sequence, nonce, expiry, fee, .. } = transaction.get_summary();
+        let (Transaction { body, authorizations, .. }, index) = (transaction, sequence.wallet.to_index());
+        let is_granted = || self.trade_sequences[index].is_granted();
         let sender_key = &authorizations[0].public_key;
         let is_authorized = body.accepts_sender_key(
             sender_key,
@@ -98,17 +105,26 @@ impl Ledger {
             .all(|(wallet, signer)| self.wallets[wallet.to_index()].key == signer.public_key);
         let rejections = [
             (!has_valid_signatures(entry), Code::InvalidSignature),
-            (expiry.get_last_slot() < slot, Code::Expired),
+            (expiry.has_passed(clock), Code::Expired),
             (fee < MIN_FEE, Code::FeeTooLow),
             (!is_authorized, Code::UnauthorizedKey),
             (nonce != self.get_nonce(sequence), Code::WrongNonce),
+            (
+                body.get_temporary_sequence().is_some_and(|id| id.is_too_long(clock.time_ms)),
+                Code::SequenceTooLong,
+            ),
         ];
         if let Some((_, code)) = rejections.into_iter().find(|(is_rejected, _)| *is_rejected) {
             return code;
         }
-        match sequence.is_trade() {
-            true => self.trade_sequences[index].nonce += 1,
-            false => self.wallets[index].nonce += 1,
+        match sequence.kind {
+            SequenceKind::Wallet => self.wallets[index].nonce += 1,
+            SequenceKind::Trade => self.trade_sequences[index].nonce += 1,
+            SequenceKind::Temporary(name) => {
+                let record = TemporarySequence::new(sequence.wallet, name, 0, nonce + 1);
+                let next_index = self.temporary_sequences.len() as u32;
+                self.temporary_sequences.entry(sequence).or_insert((next_index, record)).1 = record;
+            }
         }
         let payer_index = body.get_fee_payer().to_index();
         let Some(remainder) =
@@ -138,11 +154,12 @@ impl Ledger {
         let (previous_wallets, mut receipts, mut has_ended) =
             (self.wallets.clone(), ReceiptList::default(), false);
         let previous_sequences = self.trade_sequences.clone();
+        let previous_temporary = self.temporary_sequences.clone();
         for entry in block.iter_entries() {
             let code = if has_ended {
                 Code::BlockCostExceeded
             } else {
-                self.execute_entry(entry, block.get_header().slot)
+                self.execute_entry(entry, block.get_header().get_clock())
             };
             has_ended |= code == Code::InvalidSignature;
             let fee_event =
@@ -169,6 +186,9 @@ impl Ledger {
         let trade_sequences = TableDelta(
             records.filter(|(index, record)| *record != previous_sequences[*index as usize]).collect(),
         );
+        let changed =
+            self.temporary_sequences.iter().filter(|(id, row)| previous_temporary.get(id) != Some(row));
+        let temporary_sequences = TableDelta(changed.map(|(_, row)| *row).collect());
         let (block_id, hash) = (block.get_id(), Hash::ZERO);
         let result =
             BlockResult { parent_result_hash: hash, block_id, state_hash: hash, receipts_hash: hash };
@@ -176,7 +196,12 @@ impl Ledger {
             block,
             result,
             receipts,
-            delta: Arc::new(StateDelta { wallets, trade_sequences, ..StateDelta::default() }),
+            delta: Arc::new(StateDelta {
+                wallets,
+                trade_sequences,
+                temporary_sequences,
+                ..StateDelta::default()
+            }),
         }
     }
 }

@@ -150,7 +150,7 @@ impl Network {
         origin: usize,
         transaction: PendingTransaction,
     ) -> Result<(), OutboxError> {
-        let sender = build_sender(self.ledger.get_nonce(transaction.envelope.get_permanent_sequence()));
+        let sender = build_sender(self.ledger.get_nonce(transaction.summary.sequence));
         self.mempools[origin].get_outbox().lock().insert(transaction, sender)
     }
 
@@ -178,7 +178,7 @@ impl Network {
 
     pub fn take_dropped_keys(&self, origin: usize) -> Vec<(u32, u64)> {
         let dropped = self.mempools[origin].get_outbox().lock().take_dropped();
-        dropped.iter().map(|pending| (pending.envelope.wallet.0, pending.envelope.nonce)).collect()
+        dropped.iter().map(|pending| (pending.summary.sequence.wallet.0, pending.summary.nonce)).collect()
     }
 
     pub fn count_sent_bytes(&self, senders: Range<usize>) -> usize {

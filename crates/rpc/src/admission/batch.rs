@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mesa_storage::{ChainStore, ReadLevel};
-use mesa_types::Envelope;
+use mesa_types::TransactionSummary;
 use parking_lot::Mutex;
 
 use super::load::RecentLoad;
@@ -191,21 +191,17 @@ impl BatchFiller {
         }
         let mut urgent_flags = None;
         for (index, (bytes, is_refused)) in transactions.iter().zip(&mut refusals).enumerate() {
-            let Some(envelope) = Envelope::peek(bytes) else { continue };
-            let read_nonce = || {
-                self.store
-                    .read_state(ReadLevel::Confirmed)
-                    .get_nonce(envelope.get_permanent_sequence())
-                    .unwrap_or(0)
-            };
-            let is_successor = nonces.check_successor(connection, &envelope, read_nonce);
+            let Some(summary) = TransactionSummary::peek(bytes) else { continue };
+            let read_nonce =
+                || self.store.read_state(ReadLevel::Confirmed).get_nonce(summary.sequence).unwrap_or(0);
+            let is_successor = nonces.check_successor(connection, &summary, read_nonce);
             let is_exempt = (*is_refused || is_successor)
                 && turn.exempt_count < MAX_EXEMPT_COUNT
                 && urgent_flags.get_or_insert_with(|| self.node.find_urgent(transactions))[index];
             turn.exempt_count += usize::from(is_exempt);
             *is_refused = (*is_refused || is_successor) && !is_exempt;
             if *is_refused && !is_successor {
-                nonces.record_refusal(connection, &envelope);
+                nonces.record_refusal(connection, &summary);
             }
         }
         refusals

@@ -18,7 +18,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use mesa_storage::ChainStore;
-use mesa_types::Envelope;
+use mesa_types::TransactionSummary;
 use parking_lot::Mutex;
 
 use self::batch::{Batch, BatchFiller, Slice};
@@ -230,9 +230,9 @@ impl Pipeline {
                 let (bytes, result) =
                     results.next().expect("the batch has each transaction that was not refused");
                 if is_overloaded(&result)
-                    && let Some(envelope) = Envelope::peek(&bytes)
+                    && let Some(summary) = TransactionSummary::peek(&bytes)
                 {
-                    self.refused_nonces.lock().record_refusal(client.number, &envelope);
+                    self.refused_nonces.lock().record_refusal(client.number, &summary);
                 }
                 (bytes, result)
             }

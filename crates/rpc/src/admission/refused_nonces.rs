@@ -7,7 +7,7 @@ use std::collections::hash_map::Entry;
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
-use mesa_types::{Envelope, SequenceId};
+use mesa_types::{SequenceId, TransactionSummary};
 
 /// A sequence's refusals are forgotten one to two of these after its first nonce was last refused or sent again.
 const LIFETIME: Duration = Duration::from_secs(1);
@@ -44,9 +44,13 @@ impl RefusedNonces {
         self.sequences.is_empty()
     }
 
-    pub fn record_refusal(&mut self, connection: u64, envelope @ &Envelope { nonce, .. }: &Envelope) {
+    pub fn record_refusal(
+        &mut self,
+        connection: u64,
+        &TransactionSummary { sequence, nonce, .. }: &TransactionSummary,
+    ) {
         let has_capacity = self.sequences.len() < MAX_SEQUENCE_COUNT;
-        match self.sequences.entry((connection, envelope.get_permanent_sequence())) {
+        match self.sequences.entry((connection, sequence)) {
             Entry::Occupied(mut entry) => {
                 let (first, last) = entry.get().nonces.clone().into_inner();
                 entry.insert(Refusals { nonces: first.min(nonce)..=last.max(nonce), is_recent: true });
@@ -63,12 +67,10 @@ impl RefusedNonces {
     pub fn check_successor(
         &mut self,
         connection: u64,
-        envelope @ &Envelope { nonce, .. }: &Envelope,
+        &TransactionSummary { sequence, nonce, .. }: &TransactionSummary,
         read_nonce: impl FnOnce() -> u64,
     ) -> bool {
-        let Entry::Occupied(mut entry) =
-            self.sequences.entry((connection, envelope.get_permanent_sequence()))
-        else {
+        let Entry::Occupied(mut entry) = self.sequences.entry((connection, sequence)) else {
             return false;
         };
         let (mut first, last) = entry.get().nonces.clone().into_inner();
@@ -94,14 +96,9 @@ mod tests {
 
     use super::*;
 
-    fn build_envelope(wallet: u32, nonce: u64) -> Envelope {
-        Envelope {
-            wallet: WalletId(wallet),
-            nonce,
-            expiry: Slot(0).into(),
-            fee: 0,
-            fee_account: AccountId(0),
-        }
+    fn build_summary(wallet: u32, nonce: u64) -> TransactionSummary {
+        let (sequence, expiry) = (WalletId(wallet).into(), Slot(0).into());
+        TransactionSummary { sequence, nonce, expiry, fee: 0, fee_account: AccountId(0) }
     }
 
     #[test]
@@ -109,7 +106,7 @@ mod tests {
         let (mut refusals, start) = (RefusedNonces::default(), Instant::now());
         refusals.remove_expired(start);
         for (wallet, nonce) in [(1, 6), (1, 5), (2, 5), (3, 5)] {
-            refusals.record_refusal(0, &build_envelope(wallet, nonce));
+            refusals.record_refusal(0, &build_summary(wallet, nonce));
         }
         for (time_ms, connection, wallet, nonce, confirmed_nonce, expected) in [
             (0, 1, 1, 6, 0, false),
@@ -128,7 +125,7 @@ mod tests {
         ] {
             refusals.remove_expired(start + Duration::from_millis(time_ms));
             let actual =
-                refusals.check_successor(connection, &build_envelope(wallet, nonce), || confirmed_nonce);
+                refusals.check_successor(connection, &build_summary(wallet, nonce), || confirmed_nonce);
             assert_eq!(actual, expected, "nonce {nonce} of wallet {wallet} at {time_ms} ms");
         }
     }

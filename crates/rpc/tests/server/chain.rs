@@ -502,8 +502,8 @@ impl Node for TestChain {
             let transaction = Transaction::decode(bytes)
                 .map_err(|error| Refusal::Malformed { reason: error.to_string() })?;
             let admission =
-                Admission { id: transaction.compute_id(&self.chain_id), envelope: transaction.body.envelope };
-            let Envelope { wallet, nonce, fee, .. } = admission.envelope;
+                Admission { id: transaction.compute_id(&self.chain_id), summary: transaction.get_summary() };
+            let Envelope { wallet, nonce, fee, .. } = transaction.body.envelope;
             let record = view.get_wallet(wallet).ok_or(Refusal::UnknownSigner { wallet })?;
             let (next_nonce, authorization) = (record.nonce, &transaction.authorizations[0]);
             let (public_key, signature) = (authorization.public_key, authorization.signature);

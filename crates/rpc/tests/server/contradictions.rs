@@ -484,8 +484,10 @@ async fn outcome_passes_only_in_its_own_stream() {
 #[tokio::test]
 async fn admission_cannot_expire_a_transaction_before_its_signed_slot() {
     let fixture = Fixture::start().await;
-    fixture.chain.controls.lock().refusal =
-        Some(mesa_rpc::Refusal::Expired { expiry_slot: Slot(1), current_slot: Slot(2) });
+    fixture.chain.controls.lock().refusal = Some(mesa_rpc::Refusal::Expired {
+        expiry: Slot(1).into(),
+        next_block: mesa_types::BlockClock { slot: Slot(2), time_ms: 0 },
+    });
     let statuses = fixture.submit_transactions(&[fixture.sign_transfer(1, 0, 5)]).await;
     let [TransactionStatus::Refused { error }] = &statuses[..] else { panic!("statuses are {statuses:?}") };
     assert_eq!(error.get_name(), ErrorCode::InternalError);
