@@ -36,6 +36,9 @@ pub struct Operation {
     /// Whether it is sent again once it is confirmed.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub retry: bool,
+    /// Whether a transfer has a payment id.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_payment_id: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,6 +117,11 @@ pub enum Class {
 }
 
 impl Operation {
+    /// Builds an operation without any flag.
+    pub fn new(time_us: u64, wallet: WalletId, action: Action) -> Self {
+        Self { time_us, wallet, action, unaffected: false, retry: false, has_payment_id: false }
+    }
+
     pub fn get_class(&self) -> Class {
         match self.action {
             Action::PlaceOrder { .. } | Action::CancelOrder { .. } | Action::ReplaceQuotes { .. } => {
@@ -129,7 +137,7 @@ impl Operation {
             Action::Settle { legs } => 100 * legs.len(),
             Action::TransferBatch { payments, .. } => 30 * payments.len(),
             Action::ReplaceQuotes { orders, .. } => 25 * orders.len(),
-            _ => 0,
+            _ => 56 * usize::from(self.has_payment_id),
         }
     }
 
@@ -160,6 +168,11 @@ impl Operation {
         };
         let wallet = self.wallet;
         check_wallet(wallet)?;
+        let is_transfer = matches!(self.action, Action::Transfer { .. });
+        ensure!(
+            is_transfer || !self.has_payment_id,
+            "has_payment_id is true, expected it only in a transfer"
+        );
         let mut cosigners = Vec::new();
         let instruction = match self.action {
             Action::Transfer { to, asset, amount } => Instruction::Transfer {

@@ -8,26 +8,29 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, ensure};
 use mesa_client::api::methods::{GetGenesis, GetWallet};
-use mesa_client::api::{GenesisInfo, ReadOptions};
+use mesa_client::api::{GenesisInfo, ReadOptions, Status};
 use mesa_crypto::KeyFile;
 use mesa_emulation::SiteMap;
 use mesa_testnet::{InitialState, LocalCluster, StateLayout, TestNetwork, TlsMode, derive_wallet_key};
-use mesa_types::{AssetId, Slot, WalletId};
+use mesa_types::{AssetId, WalletId};
 use tokio::runtime::Runtime;
 
 use crate::checker::{Checker, ViolationKind, Violations};
 use crate::counters::{CounterIncreases, scrape_validators};
 use crate::endpoints::Endpoints;
 use crate::history::{HISTORY_VERSION, HistoryHeader};
-use crate::load::{LoadContext, LoadSettings, MeterSettings, Schedule, SenderPlan, Signers, run_load};
+use crate::load::{
+    LoadContext, LoadSettings, MeterSettings, Schedule, SenderPlan, Signers, SigningLimits, run_load,
+};
 use crate::measurements::Measurements;
 use crate::nonces::NonceTable;
+use crate::payment_logs::{self, LogPositions};
 use crate::recorder::{OutcomeLog, Recorder, open_history_channel};
 use crate::report::FaultReport;
 use crate::schedule::SigningContext;
 use crate::sites::SiteNetwork;
 use crate::subscribers::{Subscribers, Timing};
-use crate::{HeavyClient, Operations, Report, Shard};
+use crate::{HeavyClient, Operations, PaymentCounts, Report, Shard};
 
 /// The senders connect this long before the first transaction is due.
 const CONNECT_LEAD_TIME: Duration = Duration::from_millis(500);
@@ -91,6 +94,8 @@ pub struct Benchmark {
     pub operations: Operations,
     /// The time before which every operation is due.
     pub duration_us: u64,
+    /// The payment logs that the workload needs.
+    pub payment_counts: PaymentCounts,
     /// The wallets of the light clients.
     pub light_wallets: std::ops::Range<u32>,
     /// The part of the workload to send. With a value, the report can be merged.
@@ -113,10 +118,11 @@ pub struct Benchmark {
 pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
     let Benchmark {
         target,
-        description,
+        mut description,
         state,
         operations,
         duration_us,
+        payment_counts,
         light_wallets,
         shard,
         start_time,
@@ -138,8 +144,8 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
     let history_file = history_path.as_deref().map(Recorder::create_history_file).transpose()?;
     let runtime = Runtime::new()?;
     let (mut running, mut addresses, snapshot_path) = open_target(&target, state)?;
-    let (genesis, slot) = runtime.block_on(fetch_genesis(&addresses, &layout))?;
-    let context = SigningContext::new(&genesis, layout, slot);
+    let (genesis, status) = runtime.block_on(fetch_genesis(&addresses, &layout))?;
+    let context = SigningContext::new(&genesis, layout, status.confirmed_slot);
     let home_count = addresses.len();
     addresses.extend(prepare_replacements(&target, running.cluster.as_mut())?);
     let upstream_addresses = (running.cluster.as_ref().filter(|cluster| !cluster.get_gateways().is_empty()))
@@ -155,9 +161,23 @@ pub fn run_benchmark(benchmark: Benchmark) -> anyhow::Result<Report> {
             async { nonces.fetch_nonces(&wait_for_mempools(&addresses[..home_count]).await?).await };
         run_step("Fetching the nonces", || runtime.block_on(fetch_nonces))?;
     }
+    let mut positions = LogPositions::default();
+    let rules_version = status.rules_version.max(genesis.genesis.rules_version.unwrap_or(0));
+    if !payment_counts.is_empty() && rules_version < payment_logs::FIRST_RULES_VERSION {
+        eprintln!("warning: the chain runs rules version {rules_version}, so the payments have no ids");
+        description.push_str(", without payment ids");
+    } else if !payment_counts.is_empty() {
+        let reserve_logs =
+            LogPositions::reserve_logs(&addresses[..home_count], &context, &payment_counts, &mut nonces);
+        positions = run_step("Reserving the payment logs", || runtime.block_on(reserve_logs))?;
+    }
+    let mut limits = SigningLimits { max_bytes: settings.sign_ahead_bytes, max_lead_us: u64::MAX };
+    if !positions.is_empty() && Duration::from_micros(duration_us) > payment_logs::RETENTION {
+        limits.max_lead_us = payment_logs::MAX_SIGNING_LEAD.as_micros() as u64;
+        runtime.spawn(positions.clone().follow_logs(addresses.clone()));
+    }
     let (_signers, schedules) = run_step("Signing the first transactions", || {
-        let (signers, schedules) =
-            Signers::start(context, operations, nonces, &plan, settings.sign_ahead_bytes)?;
+        let (signers, schedules) = Signers::start(context, operations, nonces, positions, &plan, limits)?;
         signers.wait_until_idle();
         Ok((signers, schedules))
     })?;
@@ -328,8 +348,8 @@ fn prepare_replacements(target: &Target, cluster: Option<&mut LocalCluster>) -> 
     }
 }
 
-/// Fetches the chain's parameters and its confirmed slot, and compares its last benchmark wallet with `layout`.
-async fn fetch_genesis(addresses: &[String], layout: &StateLayout) -> anyhow::Result<(GenesisInfo, Slot)> {
+/// Fetches the chain's parameters and its latest status, and compares its last benchmark wallet with `layout`.
+async fn fetch_genesis(addresses: &[String], layout: &StateLayout) -> anyhow::Result<(GenesisInfo, Status)> {
     let endpoints = Endpoints::open_connections(addresses).await?;
     let genesis = endpoints.0[0].connection.call(&GetGenesis {}).await?.value;
     for endpoint in &endpoints.0 {
@@ -352,7 +372,7 @@ async fn fetch_genesis(addresses: &[String], layout: &StateLayout) -> anyhow::Re
             && fee_account == Some(layout.get_fee_account(wallet)),
         advice()
     );
-    Ok((genesis, endpoints.find_highest_status(|status| status.confirmed_slot.0).confirmed_slot))
+    Ok((genesis, endpoints.find_highest_status(|status| status.confirmed_slot.0).clone()))
 }
 
 /// Waits while the transactions of an earlier run drain, because they would take this run's nonces.

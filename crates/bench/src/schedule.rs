@@ -5,10 +5,13 @@ use mesa_client::api::GenesisInfo;
 use mesa_crypto::SigningKey;
 use mesa_testnet::{StateLayout, derive_wallet_key};
 use mesa_types::block::LATEST_RULES_VERSION;
-use mesa_types::{ChainId, Envelope, Instruction, Slot, TransactionBody, TransactionId, WalletId};
+use mesa_types::{
+    ChainId, Envelope, Hash, Identity, Instruction, PaymentId, Slot, TransactionBody, TransactionId, WalletId,
+};
 use rustc_hash::FxHashMap;
 
 use crate::operation::{Class, Cosigners, Operation};
+use crate::payment_logs::LogPositions;
 
 const MAX_CACHED_KEYS: usize = 14_000;
 
@@ -80,11 +83,12 @@ impl SigningContext {
         body
     }
 
-    /// Signs `operation` with `nonce`.
+    /// Signs `operation` with `nonce`. It gets its payment id only if `positions` has its wallet.
     pub fn sign_operation(
         &self,
         operation: &Operation,
         nonce: u64,
+        positions: &LogPositions,
         keys: &mut KeyCache,
     ) -> anyhow::Result<Arrival> {
         let Operation { time_us, wallet, unaffected, retry, .. } = *operation;
@@ -93,8 +97,16 @@ impl SigningContext {
         let fee_account = self.layout.get_fee_account(wallet);
         let envelope = Envelope { wallet, nonce, expiry: Slot(u64::MAX).into(), fee: 0, fee_account };
         let batch_payment_count = instruction.get_payments().len() as u8;
-        let (id, bytes) = (self.build_body(envelope, cosigners, instruction))
-            .encode_signed(&self.chain_id, |signer, id| keys.get_key(signer).authorize_transaction(id));
+        let mut body = self.build_body(envelope, cosigners, instruction);
+        if let Some(position) = operation.has_payment_id.then(|| positions.get_position(wallet)).flatten() {
+            // A wallet uses each nonce once, in this run and in any earlier one.
+            let hash = Hash::digest(&[b"mesa-bench-payment", &nonce.to_le_bytes()]);
+            let payment_id = PaymentId(*hash.0.first_chunk().expect("a hash is longer than an id"));
+            body.set_deadline(u64::MAX).identity = Identity::new(position, [payment_id])?;
+            body.envelope.fee = body.compute_required_fee(LATEST_RULES_VERSION, self.min_fee);
+        }
+        let (id, bytes) =
+            body.encode_signed(&self.chain_id, |signer, id| keys.get_key(signer).authorize_transaction(id));
         let (bytes, class) = (bytes.into_boxed_slice().into(), operation.get_class());
         let transaction =
             SignedTransaction { id, bytes, nonce, wallet, class, unaffected, retry, batch_payment_count };
@@ -111,7 +123,8 @@ pub(crate) fn sign_for_test(
     let mut nonces = crate::nonces::NonceTable::new(crate::Shard::WHOLE, context.layout.wallet_count);
     let mut keys = KeyCache::default();
     let sign_operation = |operation: Operation| {
-        context.sign_operation(&operation, nonces.take_nonce(operation.wallet).unwrap(), &mut keys).unwrap()
+        let nonce = nonces.take_nonce(operation.wallet).unwrap();
+        context.sign_operation(&operation, nonce, &LogPositions::default(), &mut keys).unwrap()
     };
     operations.map(sign_operation).collect()
 }

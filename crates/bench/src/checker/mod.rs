@@ -2,6 +2,7 @@
 
 mod download;
 mod outcomes;
+mod payment_ids;
 mod replay;
 mod violations;
 
@@ -44,6 +45,9 @@ pub struct CheckReport {
     pub entries: u64,
     /// The outcomes that clients received.
     pub outcomes: u64,
+    /// The records of payment ids in those blocks.
+    #[serde(default)]
+    pub payment_ids: u64,
     /// The balances that were read and compared.
     pub balances: u64,
     /// The validators whose finalized result was compared.
@@ -57,6 +61,7 @@ impl CheckReport {
             blocks: self.blocks.max(other.blocks),
             entries: self.entries.max(other.entries),
             outcomes: self.outcomes + other.outcomes,
+            payment_ids: self.payment_ids.max(other.payment_ids),
             balances: self.balances.max(other.balances),
             validators: self.validators.max(other.validators),
         }
@@ -65,10 +70,10 @@ impl CheckReport {
 
 impl std::fmt::Display for CheckReport {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { blocks, entries, outcomes, balances, validators } = self;
+        let Self { blocks, entries, outcomes, payment_ids, balances, validators } = self;
         write!(
             formatter,
-            "{blocks} blocks, {entries} receipts, {outcomes} outcomes, {balances} balances, {validators} validators"
+            "{blocks} blocks, {entries} receipts, {outcomes} outcomes, {payment_ids} payment ids, {balances} balances, {validators} validators"
         )
     }
 }

@@ -4,9 +4,13 @@
 use mesa_auditor::{Auditor, BlockChecker, CheckedBlock, Table};
 use mesa_client::api::{Commitment, RawBlock};
 use mesa_types::block::Entries;
-use mesa_types::{AccountId, Envelope, Event, Hash, ReceiptList, Slot, TransactionId};
+use mesa_types::{
+    AccountId, BlockClock, Event, Hash, ReceiptList, SequenceId, SequenceKind, Slot, Transaction,
+    TransactionId, TransactionSummary,
+};
 
 use super::outcomes::Outcomes;
+use super::payment_ids::PaymentIds;
 use super::{CheckReport, ViolationKind, Violations};
 use crate::history::Outcome;
 
@@ -33,6 +37,8 @@ pub(super) struct Replay {
     /// Each wallet's next nonce according to the served receipts, which is independent of the auditor's rules.
     served_nonces: Vec<u64>,
     served_trade_nonces: std::collections::HashMap<u32, u64>,
+    served_temporary_nonces: std::collections::HashMap<SequenceId, u64>,
+    payment_ids: PaymentIds,
     /// The height of the last block that changed each account, or 0.
     change_heights: Vec<u32>,
     /// Whether a block could not be replayed, which leaves nothing to compare later blocks with.
@@ -57,6 +63,8 @@ impl Replay {
             served_trade_nonces: (0..auditor.get_table_length(Table::Wallets))
                 .filter_map(|wallet| Some((wallet, auditor.find_trade_sequence(wallet)?.nonce)))
                 .collect(),
+            served_temporary_nonces: Default::default(),
+            payment_ids: PaymentIds::default(),
             change_heights: vec![0; auditor.get_table_length(Table::Accounts) as usize],
             auditor,
             is_broken: false,
@@ -114,7 +122,7 @@ impl Replay {
                 format!("slot {slot}: served receipt {index} differs from the replay")
             });
         }
-        self.check_nonces(slot, &block.raw.payload.0, &served_receipts);
+        self.check_entries(block.raw.header.get_clock(), &block.raw.payload.0, &served_receipts);
         for event in receipts.iter().flat_map(|receipt| receipt.iter_events()) {
             if let Event::Fee(change) | Event::Debit(change) | Event::Credit(change) = event {
                 *get_or_append(&mut self.change_heights, change.account.to_index()) =
@@ -131,19 +139,42 @@ impl Replay {
         }
     }
 
-    fn check_nonces(&mut self, slot: Slot, payload: &[u8], served_receipts: &ReceiptList) {
+    /// Checks the expiry, the payment ids and the nonce of each executed entry.
+    fn check_entries(
+        &mut self,
+        clock @ BlockClock { slot, .. }: BlockClock,
+        payload: &[u8],
+        served_receipts: &ReceiptList,
+    ) {
         let wallet_count = self.auditor.get_table_length(Table::Wallets) as usize;
         self.served_nonces.resize(wallet_count, 0);
         let executed = Entries::new(payload)
             .zip(served_receipts.iter())
             .filter(|(_, receipt)| !receipt.get_code().is_rejection());
-        for Envelope { wallet, nonce, .. } in executed.filter_map(|(entry, _)| Envelope::peek(entry)) {
-            // Executing for a wallet that does not exist is already reported as a wrong receipt.
-            let Some(mut next_nonce) = self.served_nonces.get_mut(wallet.to_index()) else { continue };
-            if mesa_types::is_trade_nonce(nonce) {
-                next_nonce =
-                    self.served_trade_nonces.entry(wallet.0).or_insert(mesa_types::FIRST_TRADE_NONCE);
+        for (entry, receipt) in executed {
+            let Some(TransactionSummary { sequence, nonce, expiry, .. }) = TransactionSummary::peek(entry)
+            else {
+                continue;
+            };
+            let wallet = sequence.wallet;
+            if expiry.has_passed(clock) {
+                let describe = || format!("{clock:?}: nonce {nonce} of wallet {wallet} ran after {expiry}");
+                self.violations.add_violation(ViolationKind::LateExecution, describe);
             }
+            if let Some(Ok(Transaction { body, .. })) = expiry.is_timed().then(|| Transaction::decode(entry))
+            {
+                self.report.payment_ids +=
+                    self.payment_ids.check_receipt(slot, &body, receipt, &mut self.violations);
+            }
+            // Executing for a wallet that does not exist is already reported as a wrong receipt.
+            let Some(wallet_nonce) = self.served_nonces.get_mut(wallet.to_index()) else { continue };
+            let next_nonce = match sequence.kind {
+                SequenceKind::Wallet => wallet_nonce,
+                SequenceKind::Trade => {
+                    self.served_trade_nonces.entry(wallet.0).or_insert(mesa_types::FIRST_TRADE_NONCE)
+                }
+                SequenceKind::Temporary(_) => self.served_temporary_nonces.entry(sequence).or_default(),
+            };
             let expected = *next_nonce;
             *next_nonce = expected.max(nonce.saturating_add(1));
             if nonce != expected {

@@ -22,6 +22,10 @@ pub enum ViolationKind {
     NonceOrder,
     /// A transaction consumed a nonce that was already consumed.
     DuplicateExecution,
+    /// A payment id was paid twice, after its cancellation, or without a record.
+    DuplicatePayment,
+    /// A transaction ran in a block that had passed its expiry.
+    LateExecution,
     /// A served balance differs from the serial replay.
     WrongBalance,
     /// A validator's finalized chain differs from the replayed one.

@@ -27,7 +27,7 @@ pub(crate) use self::machine::GeneratorUsage;
 pub(crate) use self::meter::MeterSettings;
 pub(crate) use self::monitor::ValidatorUsage;
 use self::sender::Sender;
-pub(crate) use self::signers::{Schedule, Signers};
+pub(crate) use self::signers::{Schedule, Signers, SigningLimits};
 use crate::Shard;
 use crate::checker::Violations;
 use crate::measurements::Measurements;

@@ -1,10 +1,10 @@
-//! Generates and signs the schedule ahead of the senders, within a bound on its memory.
+//! Generates and signs the schedule ahead of the senders, within a bound on its memory and one on its lead.
 //!
 //! One thread at a time takes the next chunk of operations, assigns their nonces and queues a promise of the result for
 //! each sender. The threads then sign their chunks in parallel.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -17,11 +17,22 @@ use super::SenderPlan;
 use crate::Operations;
 use crate::nonces::NonceTable;
 use crate::operation::Operation;
+use crate::payment_logs::LogPositions;
 use crate::schedule::{Arrival, KeyCache, SigningContext};
 
 /// About 1,000 transfers, which take 20 ms to sign.
 const CHUNK_BYTES: usize = 320 << 10;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// The senders report their time in steps of this length, so that they rarely write the shared value.
+const TIME_STEP_US: u64 = 100_000;
+
+/// How far the signers may be ahead of the senders.
+#[derive(Clone, Copy)]
+pub(crate) struct SigningLimits {
+    pub max_bytes: usize,
+    pub max_lead_us: u64,
+}
 
 /// One sender's part of a chunk.
 struct Promise {
@@ -36,14 +47,18 @@ struct Planner {
     operations: Operations,
     nonces: NonceTable,
     thread_indexes: Vec<usize>,
-    /// One per sender, or none after the last operation. [`Shared::max_bytes`] bounds them.
+    /// One per sender, or none after the last operation. [`Shared::limits`] bounds them.
     queues: Vec<mpsc::Sender<Promise>>,
 }
 
 struct Shared {
     context: SigningContext,
     planner: Mutex<Planner>,
-    max_bytes: usize,
+    positions: LogPositions,
+    limits: SigningLimits,
+    /// The time of the last planned operation, and that of the senders.
+    planned_time_us: AtomicU64,
+    current_time_us: AtomicU64,
     /// The estimated memory of the chunks that no sender has taken.
     queued_bytes: AtomicUsize,
     unsigned_chunk_count: AtomicUsize,
@@ -62,6 +77,7 @@ impl Planner {
             let (operations, part_bytes) = &mut parts[self.thread_indexes[home_index]];
             let byte_count = operation.estimate_signed_bytes();
             (chunk_bytes, *part_bytes) = (chunk_bytes + byte_count, *part_bytes + byte_count);
+            shared.planned_time_us.store(operation.time_us, Ordering::Relaxed);
             operations.push(operation);
         }
         shared.unsigned_chunk_count.fetch_add(1, Ordering::SeqCst);
@@ -88,7 +104,10 @@ impl Planner {
 
 impl Shared {
     fn is_full(&self) -> bool {
-        self.queued_bytes.load(Ordering::SeqCst) >= self.max_bytes
+        let [planned_us, current_us] =
+            [&self.planned_time_us, &self.current_time_us].map(|time| time.load(Ordering::SeqCst));
+        self.queued_bytes.load(Ordering::SeqCst) >= self.limits.max_bytes
+            || planned_us.saturating_sub(current_us) > self.limits.max_lead_us
     }
 
     /// Waits for free memory, and returns the jobs of the next chunk if there is one.
@@ -108,8 +127,9 @@ impl Shared {
         let mut keys = KeyCache::default();
         while let Some(jobs) = self.take_jobs() {
             for (operations, result) in jobs {
-                let sign_operation =
-                    |(operation, nonce): &_| self.context.sign_operation(operation, *nonce, &mut keys);
+                let sign_operation = |(operation, nonce): &_| {
+                    self.context.sign_operation(operation, *nonce, &self.positions, &mut keys)
+                };
                 let arrivals =
                     operations.and_then(|operations| operations.iter().map(sign_operation).collect());
                 // An empty part has no receiver.
@@ -129,15 +149,19 @@ impl Signers {
         context: SigningContext,
         operations: Operations,
         nonces: NonceTable,
+        positions: LogPositions,
         plan: &SenderPlan,
-        max_bytes: usize,
+        limits: SigningLimits,
     ) -> std::io::Result<(Self, Vec<Schedule>)> {
         let (queues, receivers): (_, Vec<_>) = plan.addresses.iter().map(|_| mpsc::channel()).unzip();
         let signers = Self(Arc::new(Shared {
             context,
             planner: Planner { operations, nonces, thread_indexes: plan.thread_indexes.clone(), queues }
                 .into(),
-            max_bytes,
+            positions,
+            limits,
+            planned_time_us: 0.into(),
+            current_time_us: 0.into(),
             queued_bytes: 0.into(),
             unsigned_chunk_count: 0.into(),
             is_exhausted: false.into(),
@@ -160,7 +184,7 @@ impl Signers {
         Ok((signers, schedules))
     }
 
-    /// Waits until the whole workload is signed, or as much of it as the memory bound allows.
+    /// Waits until the whole workload is signed, or as much of it as the limits allow.
     pub fn wait_until_idle(&self) {
         while !(self.0.is_full() || self.0.is_exhausted.load(Ordering::SeqCst))
             || self.0.unsigned_chunk_count.load(Ordering::SeqCst) > 0
@@ -188,6 +212,9 @@ pub(crate) struct Schedule {
 impl Schedule {
     /// Removes the next arrival if it is signed, and due at `now_us`. It does not block.
     pub fn pop_due(&mut self, now_us: u64) -> anyhow::Result<Option<Arrival>> {
+        if now_us.saturating_sub(self.shared.current_time_us.load(Ordering::Relaxed)) > TIME_STEP_US {
+            self.shared.current_time_us.fetch_max(now_us, Ordering::SeqCst);
+        }
         if self.arrivals.is_empty() {
             self.receive_arrivals()?;
         }
@@ -237,8 +264,14 @@ mod tests {
         let generate_operations = || workload.generate_operations(layout).unwrap();
         let plan = SenderPlan::new(&vec![String::new(); 3], 3, 3);
         let (operations, nonces) = (Box::new(generate_operations()), NonceTable::new(shard, 201));
+        let limits = SigningLimits { max_bytes: 2 * CHUNK_BYTES, max_lead_us: 50_000 };
         let (signers, mut schedules) =
-            Signers::start(context, operations, nonces, &plan, 2 * CHUNK_BYTES).unwrap();
+            Signers::start(context, operations, nonces, LogPositions::default(), &plan, limits).unwrap();
+        signers.wait_until_idle();
+        assert!(
+            signers.0.queued_bytes.load(Ordering::SeqCst) < limits.max_bytes,
+            "the lead ends the signing first"
+        );
         let mut actual = vec![Vec::new(); 3];
         while !schedules.iter().all(Schedule::is_exhausted) {
             signers.wait_until_idle();

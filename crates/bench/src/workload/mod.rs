@@ -16,7 +16,9 @@ use rand_xoshiro::Xoshiro256PlusPlus as Random;
 use self::markets::MarketModel;
 pub use self::shape::{LoadShape, RateStep};
 use self::wallets::WalletSampler;
+use crate::PaymentCounts;
 use crate::operation::{Action, BatchPayment, Operation, Operations, SettlementLeg};
+use crate::payment_logs::RETENTION;
 
 const REFERENCE_MIX: Mix = Mix { market_share: 0.08, requote_share: 0.45, institution_share: 0.0 };
 /// With its bursts, 60% of all transactions are requotes.
@@ -102,7 +104,7 @@ pub enum WorkloadName {
     Batches,
     /// 1,000 markets. 60% of the transactions are requotes, which triple the rate for 100 ms of every second.
     ManyMarkets,
-    /// Mostly uniform payers, 1,000 institutions that send a tenth of the payments (without payment ids), and 25% of
+    /// Mostly uniform payers, 1,000 institutions that send a tenth of the payments with payment ids, and 25% of
     /// transactions on 1,000 markets.
     National,
 }
@@ -169,16 +171,27 @@ impl Workload {
             let action =
                 Action::Transfer { to, asset: AssetId::FEE, amount: random.random_range(1..=MAX_AMOUNT) };
             let time_us = time_us as u64;
-            (time_us < self.duration_us).then_some(Operation {
-                time_us,
-                wallet,
-                action,
-                unaffected: false,
-                retry: false,
-            })
+            (time_us < self.duration_us).then_some(Operation::new(time_us, wallet, action))
         };
         let payments = std::iter::from_fn(draw_light_payment);
         Ok(Box::new(generator.merge_by(payments, |left, right| left.time_us <= right.time_us)))
+    }
+
+    /// Estimates how many payment ids each wallet sends at the highest rate of `shape`.
+    pub fn estimate_payment_counts(
+        self,
+        layout: StateLayout,
+        shape: &LoadShape,
+    ) -> anyhow::Result<PaymentCounts> {
+        /// Three standard deviations at 225 payments. Spare records cover that of fewer.
+        const MARGIN: f64 = 1.2;
+        let (mix, seconds) =
+            (self.name.get_mix(), RETENTION.as_secs_f64().min(self.duration_us as f64 / 1e6));
+        let id_share = (1.0 - mix.market_share) * mix.institution_share;
+        let total_count = MARGIN * shape.find_max_rate(self.rate) as f64 * seconds * id_share;
+        let shares = self.build_generator(layout, shape.clone())?.institutions.list_zipf_shares();
+        let counts = shares.into_iter().map(|(wallet, share)| (wallet, (share * total_count).ceil() as u64));
+        Ok(counts.filter(|(_, count)| *count > 0).collect())
     }
 
     fn build_generator(self, layout: StateLayout, shape: LoadShape) -> anyhow::Result<Generator> {
@@ -248,17 +261,17 @@ impl Generator {
         Action::Settle { legs: legs.collect() }
     }
 
-    /// Draws a payment of `payer` or of an institution.
-    fn draw_payment(&mut self, payer: WalletId) -> (WalletId, Action) {
+    /// Draws a payment of `payer` or of an institution, and returns whether it is the latter.
+    fn draw_payment(&mut self, payer: WalletId) -> ((WalletId, Action), bool) {
         let payee = self.payees.draw_wallet(&mut self.random);
         if self.random.random_bool(self.workload.name.get_mix().institution_share) {
-            return (self.institutions.draw_wallet(&mut self.random), self.draw_transfer(payee));
+            return ((self.institutions.draw_wallet(&mut self.random), self.draw_transfer(payee)), true);
         }
         if self.random.random_bool(SETTLEMENT_SHARE_OF_PAYMENTS) {
             let party_count = 1 + self.random.random_range(1..=3) as usize;
-            return (payer, self.draw_settlement(payer, party_count, party_count));
+            return ((payer, self.draw_settlement(payer, party_count, party_count)), false);
         }
-        (payer, self.draw_transfer(payee))
+        ((payer, self.draw_transfer(payee)), false)
     }
 
     /// Selects each account that the genesis lacks once, in rounds over the wallets. Opens a wallet instead if
@@ -298,7 +311,7 @@ impl Generator {
     fn draw_large_settlement(&mut self, time_us: u64) -> Operation {
         let wallet = WalletId(self.layout.wallet_count - 2 - self.random.random_range(0..BURST_SENDER_COUNT));
         let action = self.draw_settlement(wallet, LARGE_SETTLEMENT_SIGNER_COUNT, LARGE_SETTLEMENT_LEG_COUNT);
-        Operation { time_us, wallet, action, unaffected: false, retry: false }
+        Operation::new(time_us, wallet, action)
     }
 
     fn draw_batch(&mut self, time_us: u64) -> Operation {
@@ -310,7 +323,7 @@ impl Generator {
             reference: self.random.random(),
         });
         let action = Action::TransferBatch { asset: AssetId::FEE, payments: payments.collect() };
-        Operation { time_us, wallet, action, unaffected: false, retry: false }
+        Operation::new(time_us, wallet, action)
     }
 
     fn draw_operation(&mut self, time_us: u64) -> Operation {
@@ -318,6 +331,7 @@ impl Generator {
         let (name, mix) = (self.workload.name, self.workload.name.get_mix());
         let reserved_wallet = WalletId(self.layout.wallet_count - 2);
         let payer = self.payers.draw_wallet(&mut self.random);
+        let mut has_payment_id = false;
         let ((wallet, action), unaffected) =
             if name == HotAccount && self.random.random_bool(HOT_ACCOUNT_SHARE) {
                 ((payer, self.draw_transfer(reserved_wallet)), false)
@@ -329,10 +343,9 @@ impl Generator {
             {
                 ((payer, action), false)
             } else if !self.random.random_bool(mix.market_share) {
-                (
-                    self.draw_payment(payer),
-                    matches!(name, HotAccount | OneSender | DeepBook | SettlementBursts | ManyMarkets),
-                )
+                let payment;
+                (payment, has_payment_id) = self.draw_payment(payer);
+                (payment, matches!(name, HotAccount | OneSender | DeepBook | SettlementBursts | ManyMarkets))
             } else if name == DeepBook {
                 (self.markets.draw_deep_book_action(&mut self.random), false)
             } else {
@@ -342,7 +355,7 @@ impl Generator {
                 )
             };
         let retry = name == Growth && self.random.random_bool(RETRY_SHARE);
-        Operation { time_us, wallet, action, unaffected, retry }
+        Operation { time_us, wallet, action, unaffected, retry, has_payment_id }
     }
 }
 
@@ -374,7 +387,7 @@ impl Iterator for Generator {
                 self.draw_large_settlement(time_us)
             } else if has_requotes && self.random.random_bool(1.0 - 1.0 / factor) {
                 let (wallet, action) = self.markets.draw_burst_requote(&mut self.random);
-                Operation { time_us, wallet, action, unaffected: false, retry: false }
+                Operation::new(time_us, wallet, action)
             } else if self.workload.name == WorkloadName::Batches {
                 self.draw_batch(time_us)
             } else {
@@ -483,6 +496,7 @@ mod tests {
         assert_share(&operations, 0.25, |operation| operation.get_class() == Class::Market);
         operations.retain(|operation| operation.get_class() == Class::Payment);
         assert_share(&operations, 0.1, |operation| operation.wallet.0 < 1_040);
+        assert_share(&operations, 0.1, |operation| operation.has_payment_id && operation.wallet.0 < 1_040);
         operations.retain(|operation| operation.wallet.0 >= 1_040);
         // The first of 200 million Zipf ranks has 5.1% of the Zipf-distributed draws.
         let busiest_share = count_busiest_sender(&operations) as f64 / operations.len() as f64;

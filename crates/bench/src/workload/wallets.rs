@@ -31,7 +31,17 @@ impl WalletSampler {
         if self.uniform_share > 0.0 && random.random_bool(self.uniform_share) {
             return WalletId(random.random_range(self.wallets.clone()));
         }
-        let rank = random.sample(self.zipf) as u64;
+        self.get_ranked_wallet(random.sample(self.zipf) as u64)
+    }
+
+    /// Lists each wallet with its share of the Zipf-distributed draws.
+    pub(super) fn list_zipf_shares(&self) -> Vec<(WalletId, f64)> {
+        let weights = (1..=self.wallets.len() as u64).map(|rank| (rank, (rank as f64).powf(-ZIPF_EXPONENT)));
+        let total: f64 = weights.clone().map(|(_, weight)| weight).sum();
+        weights.map(|(rank, weight)| (self.get_ranked_wallet(rank), weight / total)).collect()
+    }
+
+    fn get_ranked_wallet(&self, rank: u64) -> WalletId {
         let position = (rank * RANK_MULTIPLIER + self.rank_offset) % self.wallets.len() as u64;
         WalletId(self.wallets.start + position as u32)
     }

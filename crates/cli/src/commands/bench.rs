@@ -189,7 +189,7 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
-    let LoadedWorkload { description, state, operations, duration_us, light_wallets } =
+    let LoadedWorkload { description, state, operations, duration_us, payment_counts, light_wallets } =
         load_workload(&arguments)?;
     if let (Some(path), InitialState::Workload(layout)) = (&arguments.write_trace, state) {
         let mut count = 0;
@@ -229,6 +229,7 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         state,
         operations,
         duration_us,
+        payment_counts,
         light_wallets,
         shard: arguments.shard,
         start_time: arguments.start_at.map(parse_start_time).transpose()?,
@@ -273,6 +274,7 @@ struct LoadedWorkload {
     state: InitialState,
     operations: Operations,
     duration_us: u64,
+    payment_counts: mesa_bench::PaymentCounts,
     light_wallets: std::ops::Range<u32>,
 }
 
@@ -283,6 +285,7 @@ fn load_workload(arguments: &Arguments) -> anyhow::Result<LoadedWorkload> {
             description: format!("trace of {} operations, {}", operations.len(), describe_layout(&layout)),
             state: InitialState::Trace(layout),
             duration_us: operations.last().map_or(0, |last| last.time_us + 1),
+            payment_counts: mesa_bench::count_payment_ids(&operations),
             operations: Box::new(operations.into_iter()),
             light_wallets: 0..0,
         });
@@ -294,15 +297,16 @@ fn load_workload(arguments: &Arguments) -> anyhow::Result<LoadedWorkload> {
     let (layout, duration_us) =
         (arguments.state.build_layout(name.get_market_count())?, (seconds * 1e6) as u64);
     let description = format!(
-        "{}{} at {rate} tx/s for {seconds} s{shape}, seed {seed}, {}",
+        "{} at {rate} tx/s for {seconds} s{shape}, seed {seed}, {}",
         name.to_possible_value().expect("no workload is hidden").get_name(),
-        if name == WorkloadName::National { " without payment ids" } else { "" },
         describe_layout(&layout)
     );
+    let workload = Workload { name, rate, duration_us, seed };
     Ok(LoadedWorkload {
         description,
         state: InitialState::Workload(layout),
-        operations: Workload { name, rate, duration_us, seed }.generate_shaped_operations(layout, shape)?,
+        payment_counts: workload.estimate_payment_counts(layout, shape)?,
+        operations: workload.generate_shaped_operations(layout, shape)?,
         duration_us,
         light_wallets: shape.list_light_wallets(&layout),
     })

@@ -150,6 +150,7 @@ fn correct_chain_has_no_violation_and_everything_is_compared() {
     assert_eq!(
         replay.report,
         CheckReport {
+            payment_ids: 0,
             blocks: 3,
             entries: 300,
             outcomes: 300,
