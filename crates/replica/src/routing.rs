@@ -4,10 +4,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use mesa_consensus::{Input, LeaderView, Message, Proposal, Protocol, window};
-use mesa_mempool::{Destination, Layout, PackedBlock, is_lane_frame};
+use mesa_consensus::{Input, LeaderView, Message, PeerStatus, Proposal, Protocol, window};
+use mesa_mempool::{Destination, Layout, Mempool, PackedBlock, is_lane_frame};
 use mesa_network::Channel;
 use mesa_network::dissemination::{OutgoingProposal, is_shard_frame};
+use mesa_network::forwarding::PeerLocation;
 use mesa_overlay::{Action, Event as OverlayEvent, RecentLeaders};
 use mesa_types::{Block, BlockId, ChainId, SetProof, Slot, ValidatorId};
 use parking_lot::{Mutex, RwLock};
@@ -21,6 +22,8 @@ const MAX_WINDOW_DISTANCE: u64 = 16;
 const MAX_LAYOUT_COUNT: usize = Slot::PER_WINDOW as usize;
 /// A further deferred message is broadcast at once.
 const MAX_DEFERRED_MESSAGES: usize = 8;
+/// This many upcoming leaders get each batch without a relay.
+const NEXT_LEADER_COUNT: usize = 2;
 
 /// What this validator sends, before it is encoded.
 #[derive(Clone, Debug)]
@@ -54,7 +57,12 @@ pub enum Route {
     /// The transport sends `frame` to one peer.
     Send { to: ValidatorId, channel: Channel, frame: Bytes },
     /// The transport sends `frames` to every peer in one write, and to `last_peers` after the others.
-    Broadcast { frames: Vec<(Channel, Bytes)>, last_peers: Vec<ValidatorId> },
+    /// A lane's batch has the upcoming `leaders`, and may reach the other peers through relays.
+    Broadcast {
+        frames: Vec<(Channel, Bytes)>,
+        last_peers: Vec<ValidatorId>,
+        leaders: Option<Vec<ValidatorId>>,
+    },
     /// The disseminator sends our proposal.
     Disseminate(OutgoingProposal),
     /// The disseminator receives `frame`. Its proposals go to [`Router::route_disseminated`].
@@ -88,6 +96,8 @@ pub struct Router {
     /// The layouts of our latest blocks, newest first.
     layouts: Arc<RwLock<VecDeque<(BlockId, Layout)>>>,
     deferred_messages: Arc<Mutex<Vec<Message>>>,
+    /// The leaders that may pack a batch that is sent now.
+    next_leaders: Arc<Mutex<Vec<ValidatorId>>>,
 }
 
 impl Router {
@@ -95,7 +105,8 @@ impl Router {
     pub fn new(protocol: Arc<Protocol>, topology: Topology) -> Self {
         let chain_id = protocol.get_chain_id();
         let leaders = Arc::new(RwLock::new(RecentLeaders::new(protocol, MAX_WINDOW_DISTANCE)));
-        Self { chain_id, topology, leaders, layouts: Arc::default(), deferred_messages: Arc::default() }
+        let (layouts, deferred_messages, next_leaders) = Default::default();
+        Self { chain_id, topology, leaders, layouts, deferred_messages, next_leaders }
     }
 
     /// Returns the block of `packed`, and keeps its layout for when consensus disseminates it.
@@ -111,6 +122,8 @@ impl Router {
     /// Follows the core's latest view.
     pub fn route_view(&self, view: &LeaderView) -> Option<Route> {
         self.leaders.write().record_view(view);
+        *self.next_leaders.lock() =
+            view.leaders.iter().take(NEXT_LEADER_COUNT).map(|(_, leader)| *leader).collect();
         self.topology.get_grid().map(|_| Route::Overlay(OverlayEvent::ViewChanged(view.clone())))
     }
 
@@ -119,6 +132,13 @@ impl Router {
         self.leaders.write().adopt_set(proof);
         matches!(self.topology, Topology::Overlay(_))
             .then(|| Route::Overlay(OverlayEvent::SetAdopted(proof.clone())))
+    }
+
+    /// Returns what the transport needs of an [`Effect::PeersChanged`](crate::Effect::PeersChanged).
+    pub fn list_peer_locations(statuses: &[PeerStatus]) -> Vec<PeerLocation> {
+        let convert_status =
+            |status: &PeerStatus| PeerLocation { site: status.site, is_available: status.is_available() };
+        statuses.iter().map(convert_status).collect()
     }
 
     /// Whether the disseminator collects the shards of `leader` for `slot`.
@@ -193,9 +213,10 @@ impl Router {
     fn route_lane_broadcast(&self, frame: Bytes, mut last_peers: Vec<ValidatorId>) -> Route {
         let messages = std::mem::take(&mut *self.deferred_messages.lock());
         let mut frames = encode_messages(messages);
+        let leaders = (!Mempool::is_urgent_frame(&frame)).then(|| self.next_leaders.lock().clone());
         frames.push((Channel::Transaction, frame));
         last_peers.dedup();
-        Route::Broadcast { frames, last_peers }
+        Route::Broadcast { frames, last_peers, leaders }
     }
 
     fn route_broadcast(&self, new_messages: Vec<Message>) -> Route {
@@ -203,7 +224,9 @@ impl Router {
         messages.extend(new_messages);
         match self.topology {
             _ if messages.is_empty() => Route::Sequence(Vec::new()),
-            Topology::Mesh => Route::Broadcast { frames: encode_messages(messages), last_peers: Vec::new() },
+            Topology::Mesh => {
+                Route::Broadcast { frames: encode_messages(messages), last_peers: Vec::new(), leaders: None }
+            }
             Topology::Overlay(_) => Route::Overlay(OverlayEvent::Broadcast(messages)),
         }
     }

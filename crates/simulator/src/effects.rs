@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use mesa_consensus::Message;
 use mesa_consensus::window::get_window;
-use mesa_replica::{Commit, Effect, Event, LogBatch, LogEntry, Outbound, TraceEvent};
+use mesa_replica::{Commit, Effect, Event, LogBatch, LogEntry, Outbound, Router, TraceEvent};
 use mesa_types::Block;
 
 use crate::checkers::Violation;
@@ -99,7 +99,13 @@ impl Simulation {
             Effect::SetAdopted(proof) => self.adopt_set(index, &proof)?,
             Effect::CompareSnapshots => self.start_replay_sample(index),
             Effect::VerifyConflict(evidence) => self.check_conflict(index, &evidence)?,
-            Effect::PeersChanged(statuses) => self.get_running(index).mempool.set_peer_statuses(statuses),
+            Effect::PeersChanged(statuses) => {
+                let running = self.get_running(index);
+                if let Some(forwarder) = &mut running.forwarder {
+                    forwarder.set_locations(Router::list_peer_locations(&statuses));
+                }
+                running.mempool.set_peer_statuses(statuses)
+            }
             Effect::RecordReadTiming(_) | Effect::HaltChanged(_) => {}
         }
         Ok(())

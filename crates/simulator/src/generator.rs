@@ -7,9 +7,9 @@ use mesa_mempool::LaneFault;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
-use crate::byzantine::BehaviorKind;
+use crate::byzantine::{BehaviorKind, RelayFault};
 use crate::scenario::{Fault, LinkQuality, Scenario, StallScope};
-use crate::{Random, from_millis};
+use crate::{ForwardingOptions, Random, SiteMap, from_millis};
 
 /// The number of validators in generated scenarios.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,6 +20,8 @@ pub enum Size {
     Exactly(usize),
     /// Exactly this many, connected by the overlay.
     Overlay(usize),
+    /// Exactly this many, in three sites whose links and relays also fail.
+    Sites(usize),
 }
 
 /// Builds the scenario of `seed`. Byzantine stake stays under 1/3, and every fault ends, so all checkers must pass.
@@ -27,7 +29,7 @@ pub fn generate_scenario(seed: u64, size: Size) -> Scenario {
     let random = &mut Random::seed_from_u64(!seed);
     let validator_count = match size {
         Size::Small => choose_item(random, &[1, 2, 3, 4, 4, 4, 4, 4, 4, 5, 6, 7, 7, 7, 10]),
-        Size::Exactly(count) | Size::Overlay(count) => count,
+        Size::Exactly(count) | Size::Overlay(count) | Size::Sites(count) => count,
     };
     let mut scenario = Scenario::new(seed, validator_count);
     scenario.uses_overlay = matches!(size, Size::Overlay(_));
@@ -71,6 +73,9 @@ pub fn generate_scenario(seed: u64, size: Size) -> Scenario {
     // A transaction has about 135 bytes, so with 150 a lane switches between both modes.
     scenario.min_broadcast_bytes = choose_item(random, &[0, 0, 150, usize::MAX]);
     add_lane_faults(&mut scenario, random);
+    if matches!(size, Size::Sites(_)) {
+        add_route_faults(&mut scenario, random, period_ms);
+    }
     scenario
 }
 
@@ -111,6 +116,31 @@ fn add_lane_faults(scenario: &mut Scenario, random: &mut Random) {
         let faults = FAULTS.choose_multiple(random, fault_count);
         scenario.byzantine.extend(faults.map(|fault| (validator, BehaviorKind::Lane(*fault))));
     }
+}
+
+fn add_route_faults(scenario: &mut Scenario, random: &mut Random, period_ms: u64) {
+    scenario.sites = SiteMap::new_uniform(3, Duration::ZERO, from_millis(choose_item(random, &[12, 40])));
+    // A longer delay within a site would leave each validator alone in its own.
+    scenario.links.delay = scenario.links.delay.min(Duration::from_micros(1_500));
+    scenario.links.jitter = scenario.links.delay;
+    let min_spread_rate = choose_item(random, &[0, usize::MAX]);
+    scenario.forwarding =
+        Some(ForwardingOptions { uses_detours: true, min_relayed_rate: 0, min_spread_rate });
+    for validator in BTreeSet::from_iter(scenario.byzantine.iter().map(|(validator, _)| *validator)) {
+        scenario
+            .byzantine
+            .push((validator, BehaviorKind::FaultyRelay(choose_item(random, &RelayFault::ALL))));
+    }
+    for _ in 0..random.random_range(1..=3) {
+        let (start, site) =
+            (from_millis(random.random_range(0..period_ms + 1_000)), random.random_range(0..3));
+        let (other_site, bits_per_second) =
+            ((site + 1) % 3, choose_item(random, &[0, 0, 500_000, 5_000_000]));
+        let links = [[site, other_site], [other_site, site]].into_iter().take(random.random_range(1..=2));
+        scenario.faults.extend(links.map(|sites| (start, Fault::LimitLink(sites, bits_per_second))));
+        scenario.faults.push((start + from_millis(random.random_range(100..3_000)), Fault::HealNetwork));
+    }
+    scenario.faults.sort_by_key(|(time, _)| *time);
 }
 
 fn choose_item<T: Copy>(random: &mut Random, options: &[T]) -> T {

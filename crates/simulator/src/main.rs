@@ -54,6 +54,9 @@ struct NetworkArguments {
     /// Connects them through the grid overlay, whatever their number.
     #[arg(long, requires = "validators")]
     overlay: bool,
+    /// Divides them among three sites, whose links and relays also fail.
+    #[arg(long, requires = "validators", conflicts_with = "overlay")]
+    sites: bool,
     /// Changes the validator set twice, and injects the faults around each change.
     #[arg(long)]
     set_changes: bool,
@@ -62,7 +65,11 @@ struct NetworkArguments {
 impl NetworkArguments {
     /// Returns the scenario of `seed`, and the faults to inject around its validator set changes.
     fn generate_scenario(&self, seed: u64) -> (Scenario, Vec<(Duration, Fault)>) {
-        let build_size = if self.overlay { Size::Overlay } else { Size::Exactly };
+        let build_size = match (self.overlay, self.sites) {
+            (true, _) => Size::Overlay,
+            (false, true) => Size::Sites,
+            (false, false) => Size::Exactly,
+        };
         let size = self.validators.map_or(Size::Small, |count| build_size(count.into()));
         if self.set_changes {
             generate_changing_scenario(seed, size)

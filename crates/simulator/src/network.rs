@@ -8,7 +8,7 @@ use mesa_replica::Topology;
 use mesa_types::ValidatorId;
 use parking_lot::RwLock;
 use rand::Rng;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Random;
 use crate::scenario::LinkQuality;
@@ -37,6 +37,15 @@ pub(crate) struct Connections {
     pub dialed_pairs: FxHashSet<(ValidatorId, ValidatorId)>,
 }
 
+/// A frame that would wait longer for a limited link is lost, as when the transport closes a silent connection.
+const MAX_QUEUE_DURATION: Duration = Duration::from_secs(2);
+
+/// One direction of the link between two sites. It has one queue for all connections.
+struct LimitedLink {
+    bits_per_second: u64,
+    busy_until: Duration,
+}
+
 pub(crate) struct Network {
     pub topology: Topology,
     pub quality: LinkQuality,
@@ -46,6 +55,8 @@ pub(crate) struct Network {
     pub connections: Arc<RwLock<Connections>>,
     /// Whether each process is cut off.
     partition: Option<(Vec<bool>, PartitionKind)>,
+    /// By the sender's and the receiver's site.
+    limited_links: FxHashMap<[usize; 2], LimitedLink>,
 }
 
 fn are_neighbors(topology: Topology, left: ValidatorId, right: ValidatorId) -> bool {
@@ -71,6 +82,7 @@ impl Network {
             send_delays: vec![Duration::ZERO; process_count],
             connections: Arc::new(connections.into()),
             partition: None,
+            limited_links: FxHashMap::default(),
         }
     }
 
@@ -86,7 +98,21 @@ impl Network {
         self.connections.write().disconnected_pairs.extend(pairs);
     }
 
+    pub fn limit_link(&mut self, sites: [usize; 2], bits_per_second: u64) {
+        self.limited_links.insert(sites, LimitedLink { bits_per_second, busy_until: Duration::ZERO });
+    }
+
+    /// Returns when `byte_count` bytes that reach the link between `sites` at `time` have passed it, unless they are lost.
+    pub fn pass_link(&mut self, sites: [usize; 2], time: Duration, byte_count: usize) -> Option<Duration> {
+        let Some(link) = self.limited_links.get_mut(&sites) else { return Some(time) };
+        let duration_ns = (byte_count as u64 * 8_000_000_000).checked_div(link.bits_per_second)?;
+        (link.busy_until <= time + MAX_QUEUE_DURATION).then_some(())?;
+        link.busy_until = link.busy_until.max(time) + Duration::from_nanos(duration_ns);
+        Some(link.busy_until)
+    }
+
     pub fn heal_network(&mut self, quality: LinkQuality) {
+        self.limited_links.clear();
         self.connections.write().disconnected_pairs.clear();
         self.set_partition(&[], PartitionKind::TwoWay);
         self.send_delays.fill(Duration::ZERO);
@@ -125,10 +151,13 @@ impl Network {
         }
     }
 
+    pub fn get_site(&self, process: usize) -> usize {
+        self.sites.get_site(process, self.send_delays.len())
+    }
+
     /// Returns the round trip between the sites of two processes.
     pub fn get_round_trip(&self, from: usize, to: usize) -> Duration {
-        let get_site = |process| self.sites.get_site(process, self.send_delays.len());
-        self.sites.get_round_trip(get_site(from), get_site(to))
+        self.sites.get_round_trip(self.get_site(from), self.get_site(to))
     }
 
     /// Returns the delay of each copy of a frame that arrives.

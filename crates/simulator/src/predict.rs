@@ -14,6 +14,10 @@ use mesa_simulator::{
 
 /// The transport closes a silent connection after this time.
 const IDLE_TIMEOUT: Duration = from_millis(2_000);
+/// The validators have measured their sites by then.
+const LINK_LIMIT_TIME: Duration = from_millis(1_000);
+/// The time from the limit of a link until the measurement starts.
+const LINK_LIMIT_DELAY: Duration = from_millis(2_000);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -45,6 +49,18 @@ pub struct Arguments {
     /// Silences this site from 30% to 60% of the time, and then restarts it. Its clients are not measured.
     #[arg(long, value_name = "INDEX")]
     site_loss: Option<usize>,
+    /// Limits both directions of the link between two sites to MBIT, from 2 s before the measurement. 0 cuts it.
+    #[arg(long, num_args = 3, value_names = ["SITE", "SITE", "MBIT"])]
+    limit_link: Vec<u32>,
+    /// Sends every batch to each peer directly.
+    #[arg(long)]
+    no_site_relays: bool,
+    /// Takes no detour around a cut or slow link.
+    #[arg(long)]
+    no_detours: bool,
+    /// The clients of each site submit to its first validator.
+    #[arg(long)]
+    one_origin_per_site: bool,
     /// Broadcasts every ACK and vote.
     #[arg(long)]
     no_collectors: bool,
@@ -76,6 +92,22 @@ fn build_scenario(arguments: &Arguments) -> anyhow::Result<Scenario> {
     );
     scenario.uses_collectors = arguments.no_collectors.then_some(false);
     scenario.broadcast_interval = arguments.broadcast_interval_ms.map(u64::from).map(from_millis);
+    scenario.has_one_origin_per_site = arguments.one_origin_per_site;
+    if let Some(options) = &mut scenario.forwarding {
+        options.uses_detours = !arguments.no_detours;
+        options.min_relayed_rate =
+            if arguments.no_site_relays { usize::MAX } else { options.min_relayed_rate };
+    }
+    if let [first, second, rate_mbit, ..] = arguments.limit_link[..] {
+        let (sites, site_count) = ([first as usize, second as usize], scenario.sites.list_names().len());
+        ensure!(
+            first != second && sites.iter().all(|site| *site < site_count),
+            "--limit-link has the sites {first} and {second}, expected two different indexes below {site_count}"
+        );
+        let build_fault =
+            |sites| (LINK_LIMIT_TIME, Fault::LimitLink(sites, u64::from(rate_mbit) * 1_000_000));
+        scenario.faults.extend([sites, [sites[1], sites[0]]].map(build_fault));
+    }
     if let Some(site) = arguments.site_loss {
         let site_count = scenario.sites.list_names().len();
         ensure!(site_count > 1, "--site-loss requires --sites with at least 2 sites");
@@ -83,11 +115,11 @@ fn build_scenario(arguments: &Arguments) -> anyhow::Result<Scenario> {
         let lost = Vec::from_iter(scenario.sites.list_validators(site, count));
         let duration = Duration::from_secs(arguments.seconds) * 3 / 10;
         let start = Prediction::WARM_UP + duration;
-        scenario.faults = vec![
+        scenario.faults.extend([
             (start, Fault::Silence(lost.clone())),
             (start + IDLE_TIMEOUT.min(duration), Fault::Kill(lost.clone())),
             (start + duration, Fault::Start(lost)),
-        ];
+        ]);
     }
     Ok(scenario)
 }
@@ -102,6 +134,12 @@ pub fn print_prediction(arguments: &Arguments) -> anyhow::Result<()> {
     let scenario = build_scenario(arguments)?;
     let (sites, count) = (scenario.sites.clone(), scenario.stakes.len());
     let mut simulation = Simulation::new(scenario);
+    let start = if arguments.limit_link.is_empty() {
+        Prediction::WARM_UP
+    } else {
+        LINK_LIMIT_TIME + LINK_LIMIT_DELAY
+    };
+    simulation.run_for(start - Prediction::WARM_UP)?;
     let prediction = simulation.predict_latency(Duration::from_secs(arguments.seconds))?;
 
     println!("{:<20}{:>8}{:>12}{:>8}", "confirm, ms", "p50", "p99", "max");
@@ -128,6 +166,18 @@ pub fn print_prediction(arguments: &Arguments) -> anyhow::Result<()> {
     println!("\ncauses of the slowest 1%, in percent: {}", format_counts(&mut causes));
     println!("TIMEOUTs: {}", format_counts(&mut rules));
     println!("socket writes per validator and second: {:.0}", prediction.write_rate);
+    println!(
+        "bytes between sites per transaction: {:.0}",
+        prediction.inter_site_byte_rate / f64::from(arguments.rate)
+    );
+    let statistics =
+        Vec::from_iter((0..count).filter_map(|index| simulation.get_forwarding_statistics(index)));
+    println!(
+        "all validators: {} peers on a detour, {} route changes, {} failures of relays",
+        statistics.iter().map(|statistics| statistics.detoured_peer_count).sum::<usize>(),
+        statistics.iter().map(|statistics| statistics.route_change_count).sum::<u64>(),
+        statistics.iter().map(|statistics| statistics.relay_failure_count).sum::<u64>(),
+    );
     let block_count = simulation.sum_lane_counter(|counters| counters.assembled_block_count).max(1);
     let compute_rate = |select_counter: fn(LaneCounters) -> u64| {
         100.0 * simulation.sum_lane_counter(select_counter) as f64 / block_count as f64

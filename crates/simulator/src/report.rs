@@ -33,6 +33,10 @@ pub struct Report {
     pub relayed_shard_count: u64,
     /// The length of all frames.
     pub sent_byte_count: u64,
+    /// The part of that length between two sites, with real transactions if the scenario has a deployment.
+    pub inter_site_byte_count: u64,
+    /// The number of copies of envelopes that a faulty relay has received for passing on.
+    pub mishandled_envelope_count: u64,
     /// The length of the payloads that all processes have logged.
     pub logged_byte_count: u64,
     /// The number of connections outside the overlay's grid.

@@ -14,6 +14,7 @@ use rand::Rng;
 
 use crate::checkers::Violation;
 use crate::disk::Disk;
+use crate::forwarding::set_neighbors;
 use crate::scenario::{Fault, Scenario, derive_key};
 use crate::simulation::{self, Simulation};
 
@@ -150,6 +151,7 @@ impl Simulation {
         let committee = self.build_committee(&proof.set);
         let running = self.get_running(index);
         running.mempool.set_committee(committee.clone());
+        running.forwarder.iter_mut().for_each(|forwarder| set_neighbors(forwarder, &committee));
         running.dissemination.set_committee(committee);
         let route = running.router.route_set_proof(proof);
         route.into_iter().try_for_each(|route| self.follow_route(index, route))

@@ -256,7 +256,10 @@ impl Driver {
                 self.health.update_leaders(&view.leaders);
                 self.mempool.notify_view_changed(view);
             }
-            Effect::PeersChanged(statuses) => self.mempool.set_peer_statuses(statuses),
+            Effect::PeersChanged(statuses) => {
+                self.peer_sender.set_peer_statuses(&statuses);
+                self.mempool.set_peer_statuses(statuses)
+            }
             Effect::AppendLog(batch) => {
                 self.log_batches.send(batch).map_err(|_| anyhow!("the log is closed"))?
             }

@@ -10,9 +10,11 @@ use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 
+use super::forwarding::SharedForwarder;
 use super::mailbox::{Broadcast, Command, Mailbox};
 use super::query::QueryHandler;
 use super::{Channel, PeerRole, PeerTable};
+use crate::forwarding::{ForwardingStatistics, PeerFrame};
 
 /// Totals since the transport started. Arrays are indexed by [`Channel`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -37,6 +39,8 @@ pub struct NetworkStatistics {
     pub handshakes_failed: u64,
     /// Peers that are connected now.
     pub connected_peer_count: usize,
+    /// The routes through other validators.
+    pub forwarding: ForwardingStatistics,
 }
 
 /// A monotonic counter.
@@ -81,6 +85,7 @@ pub struct SharedState {
     /// The peers whose last dial has opened no socket.
     unreachable_peers: Mutex<FxHashSet<ValidatorId>>,
     pub query_handler: OnceLock<QueryHandler>,
+    pub forwarder: OnceLock<SharedForwarder>,
     pub counters: Counters,
 }
 
@@ -95,6 +100,7 @@ impl SharedState {
             refusing_peers: Mutex::default(),
             unreachable_peers: Mutex::default(),
             query_handler: OnceLock::new(),
+            forwarder: OnceLock::new(),
             counters: Counters::default(),
         }
     }
@@ -125,7 +131,7 @@ impl SharedState {
 
 /// Sends frames from any thread without blocking.
 ///
-/// Delivery is best effort. Frames of one channel arrive in order while a connection lasts.
+/// Delivery is best effort. Frames of one channel arrive in order while a connection and its route last.
 #[derive(Clone)]
 pub struct NetworkHandle(pub(super) Arc<SharedState>);
 
@@ -134,8 +140,15 @@ impl NetworkHandle {
     pub fn send_frame(&self, peer: ValidatorId, channel: Channel, frame: Bytes) {
         if peer != self.0.own_id
             && self.check_length(channel, &frame)
-            && !self.0.get_mailbox(peer).post_command(Command::Send { peer, channel, frame })
+            && !self.try_route_frame(peer, channel, &frame)
         {
+            self.post_frame((peer, channel, frame));
+        }
+    }
+
+    /// Queues a frame on the connection of its peer.
+    pub(super) fn post_frame(&self, (peer, channel, frame): PeerFrame) {
+        if !self.0.get_mailbox(peer).post_command(Command::Send { peer, channel, frame }) {
             self.0.counters.frames_dropped.add(1);
         }
     }
@@ -143,13 +156,53 @@ impl NetworkHandle {
     /// Queues `frames` for every neighbor at once, so that they share a write. They are not delivered to this validator.
     ///
     /// `last_peers` follow once every I/O thread has offered the frames to the other sockets. A full socket delays nobody.
-    pub fn broadcast_frames(&self, mut frames: Vec<(Channel, Bytes)>, last_peers: Vec<ValidatorId>) {
+    pub fn broadcast_frames(&self, frames: Vec<(Channel, Bytes)>, last_peers: Vec<ValidatorId>) {
+        self.route_broadcast(frames, last_peers, None);
+    }
+
+    /// The same for a lane's batch, which may go through a relay in each site. The upcoming `leaders` get their own copy.
+    pub fn broadcast_batch(
+        &self,
+        frames: Vec<(Channel, Bytes)>,
+        last_peers: Vec<ValidatorId>,
+        leaders: &[ValidatorId],
+    ) {
+        self.route_broadcast(frames, last_peers, Some(leaders));
+    }
+
+    fn route_broadcast(
+        &self,
+        mut frames: Vec<(Channel, Bytes)>,
+        last_peers: Vec<ValidatorId>,
+        leaders: Option<&[ValidatorId]>,
+    ) {
         frames.retain(|(channel, frame)| self.check_length(*channel, frame));
-        let frame_count = frames.len() as u64;
+        if !self.try_route_broadcast(&frames, &last_peers, leaders) {
+            let peers = last_peers.iter().filter(|peer| **peer != self.0.own_id);
+            let last_frames = peers
+                .flat_map(|peer| frames.iter().map(|(channel, frame)| (*peer, *channel, frame.clone())))
+                .collect();
+            let broadcast = Broadcast { frames, last_peers, addressed_frames: Vec::new(), last_frames };
+            self.post_broadcast(broadcast, Vec::from_iter(&self.0.mailboxes));
+        }
+    }
+
+    /// Queues `frames` on their peers' connections, so that those of one peer share a write.
+    pub(super) fn post_addressed_frames(&self, frames: Vec<PeerFrame>, last_peers: &[ValidatorId]) {
+        let has_frames =
+            |index: &usize| frames.iter().any(|(peer, ..)| self.0.get_thread_index(*peer) == *index);
+        let indexes = (0..self.0.mailboxes.len()).filter(has_frames);
+        let mailboxes = indexes.map(|index| &self.0.mailboxes[index]).collect();
+        let (last_frames, addressed_frames) =
+            frames.into_iter().partition(|(peer, ..)| last_peers.contains(peer));
+        self.post_broadcast(Broadcast { addressed_frames, last_frames, ..Broadcast::default() }, mailboxes);
+    }
+
+    fn post_broadcast(&self, broadcast: Broadcast, mailboxes: Vec<&Mailbox>) {
+        let frame_count = (broadcast.frames.len() + broadcast.addressed_frames.len()) as u64;
         // The iterator moves its value into its last item, so the I/O threads hold the only references.
-        let references =
-            std::iter::repeat_n(Arc::new(Broadcast { frames, last_peers }), self.0.mailboxes.len());
-        for (mailbox, broadcast) in self.0.mailboxes.iter().zip(references) {
+        let references = std::iter::repeat_n(Arc::new(broadcast), mailboxes.len());
+        for (mailbox, broadcast) in mailboxes.into_iter().zip(references) {
             if !mailbox.post_command(Command::Broadcast(broadcast)) {
                 self.0.counters.frames_dropped.add(frame_count);
             }
@@ -200,6 +253,7 @@ impl NetworkHandle {
 
     /// Replaces the peer table. New neighbors are dialed, and the connections of retired or replaced keys are closed.
     pub fn update_peers(&self, peers: PeerTable) {
+        self.0.forwarder.get().inspect(|forwarder| forwarder.set_peer_table(&peers));
         *self.0.peers.write() = peers;
         for mailbox in &self.0.mailboxes {
             mailbox.post_command(Command::ApplyPeerTable);
@@ -220,6 +274,7 @@ impl NetworkHandle {
             connections_established: counters.connections_established.load(),
             handshakes_failed: counters.handshakes_failed.load(),
             connected_peer_count: flags.iter().filter(|flag| flag.load(Relaxed)).count(),
+            forwarding: self.0.forwarder.get().map(SharedForwarder::get_statistics).unwrap_or_default(),
         }
     }
 }

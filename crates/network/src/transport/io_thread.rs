@@ -152,15 +152,19 @@ impl IoThread {
         for id in self.neighbors.clone().iter().filter(|id| !broadcast.last_peers.contains(id)) {
             broadcast.frames.iter().for_each(|(channel, frame)| self.queue_frame(*id, *channel, frame, now));
         }
+        for (id, channel, frame) in &broadcast.addressed_frames {
+            if self.shared.get_thread_index(*id) == self.index {
+                self.queue_frame(*id, *channel, frame, now);
+            }
+        }
         self.broadcasts.push(broadcast);
     }
 
     fn finish_broadcasts(&mut self) {
-        for Broadcast { frames, last_peers } in self.broadcasts.drain(..).filter_map(Arc::into_inner) {
-            for peer in last_peers {
-                let handle = NetworkHandle(self.shared.clone());
-                frames.iter().for_each(|(channel, frame)| handle.send_frame(peer, *channel, frame.clone()));
-            }
+        for frame in
+            self.broadcasts.drain(..).filter_map(Arc::into_inner).flat_map(|broadcast| broadcast.last_frames)
+        {
+            NetworkHandle(self.shared.clone()).post_frame(frame);
         }
     }
 

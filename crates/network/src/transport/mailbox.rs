@@ -10,23 +10,29 @@ use parking_lot::Mutex;
 use super::Channel;
 use super::connection::Connection;
 use super::framing::FRAME_OVERHEAD_BYTES;
+use crate::forwarding::PeerFrame;
 
 /// The token of the wake-up event.
 pub const WAKE_TOKEN: mio::Token = mio::Token(usize::MAX);
 /// Bounds each channel's frames while the I/O thread is stalled.
 const CHANNEL_LIMIT_BYTES: usize = 128 << 20;
 
-/// Frames for every neighbor. The I/O thread that releases the last reference sends the copies of `last_peers`.
+/// Frames for several peers, of which each I/O thread serves its own.
+#[derive(Default)]
 pub struct Broadcast {
+    /// For every neighbor other than `last_peers`.
     pub frames: Vec<(Channel, Bytes)>,
     pub last_peers: Vec<ValidatorId>,
+    pub addressed_frames: Vec<PeerFrame>,
+    /// The I/O thread that releases the last reference sends these.
+    pub last_frames: Vec<PeerFrame>,
 }
 
 /// A request to an I/O thread.
 pub enum Command {
     /// Queues a frame for one peer.
     Send { peer: ValidatorId, channel: Channel, frame: Bytes },
-    /// Queues frames for the thread's neighbors, other than the last peers.
+    /// Queues frames for the thread's peers.
     Broadcast(Arc<Broadcast>),
     /// Takes over an authenticated connection.
     Adopt { peer: ValidatorId, connection: Box<Connection> },
@@ -73,6 +79,8 @@ impl Mailbox {
             Command::Send { channel, frame, .. } => contents.try_charge_frame(*channel, frame),
             Command::Broadcast(broadcast) => {
                 broadcast.frames.iter().all(|(channel, frame)| contents.try_charge_frame(*channel, frame))
+                    && (broadcast.addressed_frames.iter())
+                        .all(|(_, channel, frame)| contents.try_charge_frame(*channel, frame))
             }
             _ => true,
         };

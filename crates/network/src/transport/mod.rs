@@ -7,6 +7,7 @@ mod channel;
 mod congestion;
 mod connection;
 mod connector;
+mod forwarding;
 mod framing;
 mod handle;
 mod io_thread;
@@ -29,12 +30,16 @@ use serde::{Deserialize, Serialize};
 
 pub use channel::Channel;
 use connector::Connector;
+pub use forwarding::LaneRelays;
+use forwarding::SharedForwarder;
 use handle::SharedState;
 pub use handle::{NetworkHandle, NetworkStatistics};
 use io_thread::IoThread;
 use mailbox::{Command, Mailbox};
 pub use peer_table::{PeerEntry, PeerRole, PeerTable};
 pub use query::query_peer;
+
+use crate::forwarding::is_forwarding_frame;
 
 /// The version of everything that validators send each other. The handshake requires equal versions.
 pub const WIRE_VERSION: u16 = 1;
@@ -56,6 +61,13 @@ pub struct TransportOptions {
     /// Keeps the system's TCP congestion control in a mesh, as an overlay always does. It is off because restarted BBR
     /// has shorter delays between sites (`journal/packet-loss.md`). Turn it on if the network requires another algorithm.
     pub uses_system_congestion_control: bool,
+    /// Which batches of this validator's lane go through relays.
+    #[serde(skip_serializing_if = "LaneRelays::is_default")]
+    pub lane_relays: LaneRelays,
+    /// Takes no detour around a cut or slow connection (`journal/detours.md`). It is off because one such link then delays
+    /// every site. Turn it on if this validator's traffic must not pass through a third site.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub uses_only_direct_routes: bool,
 }
 
 impl TransportOptions {
@@ -188,12 +200,26 @@ impl Transport {
         self.shared.query_handler.get_or_init(|| Box::new(handler));
     }
 
-    /// Starts the threads. `handler` receives each frame on an I/O thread and must not block.
+    /// Lets the validators of a mesh with several sites [forward](crate::forwarding) each other's frames.
+    pub fn enable_forwarding(&self) {
+        let create_forwarder = || SharedForwarder::new(self.config.own_id, &self.config.options);
+        self.shared.forwarder.get_or_init(create_forwarder).set_peer_table(&self.shared.peers.read());
+    }
+
+    /// Starts the threads. `handler` receives each frame with its origin on an I/O thread and must not block.
     pub fn start(
         self,
         handler: impl Fn(ValidatorId, Channel, Bytes) + Send + Sync + 'static,
     ) -> Result<RunningTransport, TransportError> {
-        let handler: FrameHandler = Arc::new(handler);
+        let handle = self.get_handle();
+        let handler: FrameHandler = Arc::new(move |peer, channel, frame| {
+            if !is_forwarding_frame(&frame) {
+                return handler(peer, channel, frame);
+            }
+            for (origin, channel, frame) in handle.open_forwarding_frame(peer, channel, frame) {
+                handler(origin, channel, frame);
+            }
+        });
         let (dial_sender, dial_receiver) = tokio::sync::mpsc::unbounded_channel();
         let mut running = RunningTransport { shared: self.shared.clone(), threads: Vec::new() };
         for (index, poll) in self.polls.into_iter().enumerate() {

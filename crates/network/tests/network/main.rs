@@ -1,6 +1,7 @@
 //! Tests of the transport and of dissemination, separately and together.
 
 mod dissemination;
+mod forwarding;
 mod grid_shards;
 mod transport;
 

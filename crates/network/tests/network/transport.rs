@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -63,7 +63,10 @@ struct Node {
 
 impl Node {
     fn start((config, listener): (TransportConfig, TcpListener)) -> Self {
-        let transport = Transport::new(config, listener).unwrap();
+        Self::from_transport(Transport::new(config, listener).unwrap())
+    }
+
+    fn from_transport(transport: Transport) -> Self {
         transport.serve_queries(|request, _| vec![0; request as usize]);
         let (handle, (sender, frames)) = (transport.get_handle(), crossbeam_channel::unbounded());
         let handler = move |peer, channel, frame| drop(sender.send((peer, channel, frame)));
@@ -376,4 +379,64 @@ fn flood_of_small_frames_is_limited_and_the_connection_recovers() {
         nodes[0].send_text(1, "last");
         nodes[1].frames.try_iter().any(|(_, channel, _)| channel == Channel::Consensus)
     });
+}
+
+/// Returns the address of a proxy to `address`, which discards all bytes once `is_cut` is set.
+fn start_cuttable_proxy(address: String, is_cut: Arc<AtomicBool>) -> String {
+    let listener = bind_listener();
+    let proxy_address = listener.local_addr().unwrap().to_string();
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let Ok(server) = TcpStream::connect(&address) else { return };
+            for (mut reader, mut writer) in
+                [(client.try_clone().unwrap(), server.try_clone().unwrap()), (server, client)]
+            {
+                let (is_cut, mut buffer) = (is_cut.clone(), [0; 4_096]);
+                thread::spawn(move || {
+                    while let Ok(length @ 1..) = reader.read(&mut buffer)
+                        && (is_cut.load(Ordering::Relaxed) || writer.write_all(&buffer[..length]).is_ok())
+                    {
+                    }
+                });
+            }
+        }
+    });
+    proxy_address
+}
+
+#[test]
+fn frames_take_a_detour_around_a_cut_connection() {
+    let (mut configs, is_cut) = (build_configs(3), Arc::new(AtomicBool::new(false)));
+    configs[0].0.addresses[1] =
+        configs[0].0.addresses[1].take().map(|address| start_cuttable_proxy(address, is_cut.clone()));
+    configs[1].0.addresses[0] = None;
+    let start_node = |(config, listener)| {
+        let transport = Transport::new(config, listener).unwrap();
+        transport.enable_forwarding();
+        Node::from_transport(transport)
+    };
+    let nodes: Vec<_> = configs.into_iter().map(start_node).collect();
+    // Reports leave with other frames, and validators 0 and 1 must have exchanged two of them.
+    let broadcast_text = |text: &'static str| {
+        nodes
+            .iter()
+            .for_each(|node| node.handle.broadcast_frames(vec![(Channel::Shard, text.into())], Vec::new()))
+    };
+    wait_until(|| {
+        broadcast_text("before the cut");
+        let get_report_count =
+            |node: &Node| node.handle.get_statistics().frames_received[Channel::Consensus as usize];
+        nodes
+            .iter()
+            .all(|node| node.handle.get_statistics().connected_peer_count == 2 && get_report_count(node) > 40)
+    });
+    is_cut.store(true, Ordering::Relaxed);
+    for (sender, receiver) in [(0, 1), (1, 0)] {
+        wait_until(|| {
+            broadcast_text("after the cut");
+            let expected = (ValidatorId(sender), Channel::Shard, "after the cut".into());
+            nodes[receiver].frames.try_iter().any(|frame| frame == expected)
+        });
+    }
+    assert!(nodes[2].handle.get_statistics().forwarding.relayed_byte_count > 0);
 }

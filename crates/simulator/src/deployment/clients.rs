@@ -59,12 +59,15 @@ impl Simulation {
         self.route_transaction(home, self.now);
     }
 
-    /// Sends a transaction to its `home` validator, or to a random one while the clients avoid that.
+    /// Sends a transaction to its `home` validator or its site's origin, or to a random one while the clients avoid that.
     fn route_transaction(&mut self, home: usize, send_time: Duration) {
+        let site_validators =
+            self.scenario.sites.list_validators(self.network.get_site(home), self.processes.len());
+        let origin = if self.scenario.has_one_origin_per_site { site_validators.start } else { home };
         let endpoints = &mut self.deployment.endpoints;
         let is_available = |index: &usize| endpoints[*index].next_probe_time.is_none();
         let choose_other = || (0..endpoints.len()).filter(is_available).choose(&mut self.random);
-        let index = Some(home).filter(is_available).or_else(choose_other).unwrap_or(home);
+        let index = Some(origin).filter(is_available).or_else(choose_other).unwrap_or(home);
         if endpoints[index].pending_transactions.is_empty() {
             endpoints[index].silent_since = self.deployment.progress_time;
         }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use mesa_emulation::TcpLink;
 use mesa_network::Channel;
+use mesa_network::forwarding::{is_forwarding_frame, list_enclosed_frames};
 
 use super::DeploymentEvent;
 use crate::simulation::{Event, Simulation};
@@ -21,9 +22,17 @@ pub(super) struct Link {
 
 impl Simulation {
     /// Returns the length that `frame` has with real transactions.
-    fn compute_real_length(&self, frame: &Frame) -> usize {
-        let has_entries = matches!(frame.channel, Channel::Transaction | Channel::Repair);
-        frame.bytes.len() * if has_entries { self.get_deployment().get_weight() as usize } else { 1 }
+    pub(crate) fn compute_real_length(&self, frame: &Frame) -> usize {
+        let Some(deployment) = &self.scenario.deployment else { return frame.bytes.len() };
+        let parts = match is_forwarding_frame(&frame.bytes) {
+            true => list_enclosed_frames(&frame.bytes),
+            false => vec![(frame.channel, frame.bytes.len())],
+        };
+        let parts = parts
+            .into_iter()
+            .filter(|(channel, _)| matches!(channel, Channel::Transaction | Channel::Repair));
+        frame.bytes.len()
+            + parts.map(|(_, length)| length * (deployment.get_weight() as usize - 1)).sum::<usize>()
     }
 
     /// Whether a further frame shares the write of the previous one. It never does without a deployment.

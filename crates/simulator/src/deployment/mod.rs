@@ -18,7 +18,7 @@ use self::links::Link;
 pub use self::machines::{Machine, Processor};
 pub use self::prediction::Prediction;
 use crate::simulation::{Event, Simulation};
-use crate::{Costs, LinkQuality, PayloadCosts, Scenario, from_millis};
+use crate::{Costs, ForwardingOptions, LinkQuality, PayloadCosts, Scenario, from_millis};
 
 /// The simulated transactions per second and validator. It gives a lane of 40 validators two per batch.
 const SIMULATED_RATE: u32 = 250;
@@ -67,6 +67,11 @@ impl Scenario {
             },
             dissemination: Default::default(),
             min_broadcast_bytes: (16 << 10) / validator_count / weight as usize,
+            forwarding: base.forwarding.map(|options| ForwardingOptions {
+                min_relayed_rate: options.min_relayed_rate / weight as usize,
+                min_spread_rate: options.min_spread_rate / weight as usize,
+                ..options
+            }),
             has_clients: false,
             links: LinkQuality { delay: Duration::ZERO, jitter: Duration::from_micros(1_500), ..base.links },
             sites,

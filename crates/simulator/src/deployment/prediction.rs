@@ -23,6 +23,8 @@ pub struct Prediction {
     pub timeout_counts: [u64; TimeoutRule::ALL.len()],
     /// The mean validator's socket writes per second.
     pub write_rate: f64,
+    /// The bytes per second between all sites. Only [`Simulation::predict_latency`] measures it.
+    pub inter_site_byte_rate: f64,
 }
 
 impl Prediction {
@@ -39,11 +41,16 @@ impl Prediction {
 }
 
 impl Simulation {
-    /// Runs a new simulation of a [`Deployment`](crate::Deployment), and measures the transactions of `duration`.
+    /// Runs a simulation of a [`Deployment`](crate::Deployment), and measures the transactions of `duration`.
     pub fn predict_latency(&mut self, duration: Duration) -> Result<Prediction, Violation> {
-        let measured_times = Prediction::WARM_UP..Prediction::WARM_UP + duration;
-        self.run_for(measured_times.end + DRAIN_DURATION)?;
-        Ok(self.collect_prediction(measured_times))
+        self.run_for(Prediction::WARM_UP)?;
+        let (measured_times, first_byte_count) =
+            (self.now..self.now + duration, self.report.inter_site_byte_count);
+        self.run_for(duration)?;
+        let inter_site_byte_rate =
+            (self.report.inter_site_byte_count - first_byte_count) as f64 / duration.as_secs_f64();
+        self.run_for(DRAIN_DURATION)?;
+        Ok(Prediction { inter_site_byte_rate, ..self.collect_prediction(measured_times) })
     }
 
     /// Measures the transactions that were sent in `measured_times`. Those without an outcome count as missed.

@@ -15,6 +15,7 @@ mod peer_status;
 mod performance;
 mod predictions;
 mod recovery;
+mod routes;
 mod seeds;
 mod site_collectors;
 mod slow_disks;

@@ -239,7 +239,35 @@ fn collect_network(monitor: &Monitor, scrape: &mut Scrape) {
         });
         scrape.add_family(name, help, "channel", channels);
     }
+    let routes = statistics.forwarding;
+    for (name, help, count) in [
+        (
+            "network_detoured_peers",
+            "Validators that are reached through a detour",
+            routes.detoured_peer_count,
+        ),
+        (
+            "network_relayed_peers",
+            "Validators that got the last batch through a relay",
+            routes.relayed_peer_count,
+        ),
+    ] {
+        scrape.add_gauge(name, help, count as u64);
+    }
     for (name, help, value) in [
+        (
+            "network_inter_site_bytes",
+            "The length of the frames for other sites",
+            routes.inter_site_byte_count,
+        ),
+        ("network_relayed_bytes", "The length of the frames passed on for others", routes.relayed_byte_count),
+        ("network_route_changes", "Detours that started or ended", routes.route_change_count),
+        ("network_relay_failures", "Relays that were avoided for one peer", routes.relay_failure_count),
+        (
+            "network_refused_envelopes",
+            "Envelopes over a limit or with an invalid MAC",
+            routes.refused_envelope_count,
+        ),
         ("network_dropped_frames", "Frames over a limit or without a connection", statistics.frames_dropped),
         ("network_socket_writes", "Writes to the sockets of peers", statistics.socket_writes),
         ("network_connections", "Completed handshakes", statistics.connections_established),
