@@ -329,8 +329,10 @@ impl Auditor {
     }
 
     /// Enables one bug in the following blocks, or none.
-    #[cfg(feature = "fault-injection")]
+    #[cfg(any(test, feature = "fault-injection"))]
     pub fn set_fault(&mut self, fault: Option<Fault>) {
         self.fault = fault;
+        self.state.wallets.get_storage_mut().fault = fault;
+        self.state.accounts.get_storage_mut().fault = fault;
     }
 }

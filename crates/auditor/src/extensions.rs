@@ -141,14 +141,4 @@ impl Extensions {
         let preceding_records = &records[..(index - page.get_first_index()) as usize];
         Some(preceding_records.iter().fold(page.chain_value, |value, record| record.advance_chain(&value)))
     }
-
-    /// Yields the wallet, the table index and the value of each retained record. Those of one log ascend.
-    pub fn iter_retained_records(&self) -> impl Iterator<Item = (u32, u32, &PaymentRecord)> {
-        self.payment_pages.get_lookup().used_pages.iter().flat_map(move |(&(wallet, first_index), &page)| {
-            let length = self.find_payment_log(wallet).map_or(0, |(_, log)| log.length);
-            let count = length.saturating_sub(first_index).min(PaymentPage::LENGTH.into()) as u32;
-            let indexes = (0..count).map(move |offset| PaymentPage::LENGTH * page + offset);
-            indexes.map(move |index| (wallet, index, &self.payment_records[index as usize]))
-        })
-    }
 }

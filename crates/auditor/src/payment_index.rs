@@ -4,11 +4,14 @@ use std::hash::{BuildHasher, Hasher, RandomState};
 use std::sync::LazyLock;
 
 use bytemuck::{Pod, Zeroable};
+use rayon::prelude::*;
 
 use crate::extensions::Extensions;
-use crate::prefetch::PREFETCH_LENGTH;
 use crate::probe_table::{ShardedTable, TableEntry};
-use crate::records::{PaymentPage, PaymentRecord, ShortHash};
+use crate::records::{PaymentPage, ShortHash};
+
+/// The pages per task of a load.
+const LOAD_PAGE_COUNT: usize = 1024;
 
 /// Random, because clients choose the ids.
 static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
@@ -20,6 +23,16 @@ struct Entry {
     hash: u32,
     /// The record's table index plus 1.
     record_number: u32,
+}
+
+impl Entry {
+    /// Returns the wallet and the payment id.
+    #[inline]
+    fn get_key(&self, tables: &Extensions) -> (u32, ShortHash) {
+        let index = self.record_number - 1;
+        let page = &tables.payment_pages[(index / PaymentPage::LENGTH) as usize];
+        (page.wallet, tables.payment_records[index as usize].payment_id)
+    }
 }
 
 impl TableEntry for Entry {
@@ -72,23 +85,30 @@ impl PaymentIndex {
         Self { table: ShardedTable::default(), log: Vec::new() }
     }
 
+    /// Runs on the rayon pool.
     pub fn from_tables(tables: &Extensions) -> Self {
-        let mut index = Self::create_empty();
-        let (mut records, mut chunk) = (tables.iter_retained_records().peekable(), Vec::new());
-        while records.peek().is_some() {
-            let prefetch_record = |(wallet, record_index, record): (u32, u32, &PaymentRecord)| {
-                (index.prefetch_key(wallet, record.payment_id), record_index)
-            };
-            chunk.extend(records.by_ref().take(PREFETCH_LENGTH).map(prefetch_record));
-            for (key, record_index) in chunk.drain(..) {
-                if let Some(earlier_index) = index.find_record(tables, &key) {
-                    index.remove_record(&key, earlier_index);
-                }
-                index.insert_record(&key, record_index);
+        let pages = Vec::from_iter(&tables.payment_pages.get_lookup().used_pages);
+        let list_entries = |pages: &[(&(u32, u64), &u32)]| {
+            let mut entries = Vec::with_capacity(pages.len() * PaymentPage::LENGTH as usize);
+            for &(&(wallet, first_index), &page) in pages {
+                let length = tables.find_payment_log(wallet).map_or(0, |(_, log)| log.length);
+                let count = length.saturating_sub(first_index).min(PaymentPage::LENGTH.into()) as u32;
+                entries.extend((0..count).map(|offset| PaymentPage::LENGTH * page + offset).map(|index| {
+                    PaymentKey::new(wallet, tables.payment_records[index as usize].payment_id)
+                        .create_entry(index)
+                }));
             }
-            index.log.clear();
-        }
-        index
+            entries
+        };
+        let pieces: Vec<_> = pages.par_chunks(LOAD_PAGE_COUNT).map(list_entries).collect();
+        // The pages of one log ascend, so a later record replaces an earlier one of its id.
+        let table = ShardedTable::from_entries(&pieces, |shard, entry| {
+            shard.remove(entry.hash, |other| {
+                other.hash == entry.hash && other.get_key(tables) == entry.get_key(tables)
+            });
+            shard.insert(entry);
+        });
+        Self { table, log: Vec::new() }
     }
 
     /// Returns the key of an id that is about to be looked up, inserted or removed.
@@ -101,12 +121,8 @@ impl PaymentIndex {
 
     /// Returns the table index of the latest retained record with `key`.
     pub fn find_record(&self, tables: &Extensions, key: &PaymentKey) -> Option<u32> {
-        let is_match = |entry: &Entry| {
-            let index = entry.record_number - 1;
-            entry.hash == key.hash
-                && tables.payment_records[index as usize].payment_id == key.payment_id
-                && tables.payment_pages[(index / PaymentPage::LENGTH) as usize].wallet == key.wallet
-        };
+        let is_match =
+            |entry: &Entry| entry.hash == key.hash && entry.get_key(tables) == (key.wallet, key.payment_id);
         self.table.get_shard(key.hash).find_entry(key.hash, is_match).map(|entry| entry.record_number - 1)
     }
 

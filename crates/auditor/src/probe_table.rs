@@ -2,9 +2,10 @@
 //! misses cost ten times as much as the rest (`journal/auditor-payment-ids.md`).
 
 use bytemuck::Pod;
+use rayon::prelude::*;
 
 use crate::column::Column;
-use crate::prefetch::prefetch_item;
+use crate::prefetch::{PREFETCH_LENGTH, prefetch_item};
 
 const SHARD_COUNT: usize = 16;
 
@@ -13,6 +14,18 @@ pub trait TableEntry: Pod {
     fn get_hash(&self) -> u32;
     /// True for the zeroed entry, which marks a free slot.
     fn is_free(&self) -> bool;
+}
+
+fn is_overloaded(entry_count: usize, slot_count: usize) -> bool {
+    10 * entry_count > 7 * slot_count
+}
+
+fn get_grown_count(slot_count: usize) -> usize {
+    slot_count * 3 / 2
+}
+
+fn get_initial_count(shard: usize) -> usize {
+    4 * SHARD_COUNT + 2 * shard
 }
 
 pub struct ProbeTable<E> {
@@ -64,37 +77,17 @@ impl<E: TableEntry> ProbeTable<E> {
     /// Adds `entry`, even if an equal one is present.
     #[inline]
     pub fn insert(&mut self, entry: E) {
-        self.reserve_slot();
+        if is_overloaded(self.entry_count + 1, self.slots.len()) {
+            self.grow_slots();
+        }
         let position = self.find_position(entry.get_hash(), |_| false);
         self.slots[position] = entry;
         self.entry_count += 1;
     }
 
-    /// Replaces the first entry that `is_match`, or else a zeroed one, with `replace` of it. Returns the replaced entry.
-    #[inline]
-    pub fn replace_entry(
-        &mut self,
-        hash: u32,
-        is_match: impl Fn(&E) -> bool,
-        replace: impl FnOnce(E) -> E,
-    ) -> E {
-        self.reserve_slot();
-        let position = self.find_position(hash, is_match);
-        let slot = &mut self.slots[position];
-        self.entry_count += usize::from(slot.is_free());
-        std::mem::replace(slot, replace(*slot))
-    }
-
-    #[inline]
-    fn reserve_slot(&mut self) {
-        if 10 * (self.entry_count + 1) > 7 * self.slots.len() {
-            self.grow_slots();
-        }
-    }
-
     #[cold]
     fn grow_slots(&mut self) {
-        let old = std::mem::replace(self, Self::with_slot_count(self.slots.len() * 3 / 2));
+        let old = std::mem::replace(self, Self::with_slot_count(get_grown_count(self.slots.len())));
         old.slots.iter().filter(|entry| !entry.is_free()).for_each(|entry| self.insert(*entry));
     }
 
@@ -132,7 +125,29 @@ pub struct ShardedTable<E>([ProbeTable<E>; SHARD_COUNT]);
 
 impl<E: TableEntry> Default for ShardedTable<E> {
     fn default() -> Self {
-        Self(std::array::from_fn(|index| ProbeTable::with_slot_count(4 * SHARD_COUNT + 2 * index)))
+        Self(std::array::from_fn(|index| ProbeTable::with_slot_count(get_initial_count(index))))
+    }
+}
+
+impl<E: TableEntry + Send + Sync> ShardedTable<E> {
+    /// Builds the shards on the rayon pool. `add_entry` gets the entries of each shard in the order of `pieces`.
+    pub fn from_entries(pieces: &[Vec<E>], add_entry: impl Fn(&mut ProbeTable<E>, E) + Sync) -> Self {
+        let build_shard = |shard: usize| {
+            let is_in_shard = |entry: &&E| entry.get_hash() as usize % SHARD_COUNT == shard;
+            let entries = Vec::from_iter(pieces.iter().flatten().filter(is_in_shard).copied());
+            let mut slot_count = get_initial_count(shard);
+            while is_overloaded(entries.len(), slot_count) {
+                slot_count = get_grown_count(slot_count);
+            }
+            let mut table = ProbeTable::with_slot_count(slot_count);
+            for entries in entries.chunks(PREFETCH_LENGTH) {
+                entries.iter().for_each(|entry| table.prefetch_slot(entry.get_hash()));
+                entries.iter().for_each(|entry| add_entry(&mut table, *entry));
+            }
+            table
+        };
+        let mut shards = (0..SHARD_COUNT).into_par_iter().map(build_shard).collect::<Vec<_>>().into_iter();
+        Self(std::array::from_fn(|_| shards.next().expect("each shard was built")))
     }
 }
 

@@ -7,8 +7,9 @@
 //! | --- | --- |
 //! | `transfers` | Transfers between uniformly distributed wallets |
 //! | `markets` | 60% requotes of 2 to 6 orders by 40 makers in 1,000 markets, 3% takers' orders, and transfers |
-//! | `ids` | Transfers of one wallet, each with a payment id. Its log is full, with 2^22 records |
+//! | `ids` | Transfers of one wallet, each with a payment id. Its log is full, with 2^23 records |
 //! | `id-batches` | The same payments in batches of 200 |
+//! | `load` | None. It loads the state of `ids`, and builds its indexes |
 
 mod state;
 #[path = "../../tests/support/mod.rs"]
@@ -35,7 +36,7 @@ const MAKER_COUNT: u32 = 40;
 const BLOCKS_PER_ROUND: usize = 20;
 const ROUND_COUNT: usize = 21;
 const BATCH_LENGTH: usize = 200;
-const LOG_PAGE_COUNT: u32 = 1 << 18;
+const LOG_PAGE_COUNT: u32 = 1 << 19;
 
 struct Workload {
     auditor: Auditor,
@@ -150,7 +151,7 @@ impl Workload {
                 let payments = [(); BATCH_LENGTH].map(|()| (self.draw_account(), 1));
                 self.encode_entry(0, &[(1, 1)], encode_transfer_batch(1, &payments), BATCH_LENGTH)
             }
-            _ => panic!("WORKLOAD is {name}, expected transfers, markets, ids or id-batches"),
+            _ => panic!("WORKLOAD is {name}, expected transfers, markets, ids, id-batches or load"),
         };
         (0..entry_count).map(draw_entry).collect()
     }
@@ -263,8 +264,15 @@ fn main() {
     };
     match name.as_str() {
         "markets" => workload.open_markets(),
-        "ids" | "id-batches" => workload.fill_log(),
+        "ids" | "id-batches" | "load" => workload.fill_log(),
         _ => {}
+    }
+    if name == "load" {
+        let mut snapshot = Vec::new();
+        workload.auditor.write_snapshot(&mut snapshot).unwrap();
+        let start = Instant::now();
+        let _auditor = Auditor::load_snapshot(&snapshot[..]).unwrap();
+        return println!("loaded and scanned {} bytes in {:.2?}", snapshot.len(), start.elapsed());
     }
     let mut run_rounds = |is_pipelined| {
         let run_round = |_| {

@@ -14,6 +14,7 @@ use super::verifier::GroupCopies;
 use super::{GroupMismatch, GroupVerifier, GroupedRecord, Operands};
 use crate::Hash;
 use crate::completion::HASH_POOL;
+use crate::fault::Fault;
 use crate::merkle::{BATCH_LENGTH, replace_with_parents};
 use crate::prefetch::{prefetch_item, prefetch_struct};
 use crate::records::{Account, Wallet};
@@ -32,6 +33,7 @@ pub struct BlockStorage<T> {
     /// The copies of the groups outside `operands`, which are verified one at a time.
     other_groups: RwLock<HashMap<u32, GroupCopies<T>>>,
     mismatch: OnceLock<GroupMismatch>,
+    pub fault: Option<Fault>,
 }
 
 /// Starts to verify the `operands` of a block. Call it after `end_block` of its parent.
@@ -60,6 +62,7 @@ impl<T: GroupedRecord> BlockStorage<T> {
             chunks: Vec::new(),
             other_groups: RwLock::default(),
             mismatch: OnceLock::new(),
+            fault: None,
         }
     }
 
@@ -159,13 +162,13 @@ impl<T: GroupedRecord> BlockStorage<T> {
         self.verifier.nodes.write().apply_block(&groups, nodes, self.length, unfinalized_count);
         let mut overlay = self.verifier.overlay.write();
         overlay.release_blocks(self.verifier.source.get_height(), unfinalized_count);
-        overlay.append_block(height, &written_groups);
+        overlay.append_block(height, &written_groups, self.fault);
         groups
     }
 
     /// Undoes the latest block that has not been undone, and returns the groups that it wrote.
     pub fn revert_block(&mut self) -> Vec<u32> {
-        self.verifier.overlay.write().revert_block();
+        self.verifier.overlay.write().revert_block(self.fault);
         let groups = self.verifier.nodes.write().revert_block();
         self.length = self.verifier.get_length();
         groups

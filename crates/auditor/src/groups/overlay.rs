@@ -1,47 +1,68 @@
 //! The records that the source may not have yet. A fault here causes a mismatch, because every group is verified after it
 //! has passed through the overlay.
 //!
-//! A block stores, for each group that it wrote, all of that group's records that are in the overlay. So a read follows one
-//! index entry, however many blocks have written the group.
+//! A block appends one entry for each group that it wrote, with all of that group's records that are in the overlay. So a
+//! read needs only the group's latest entry. The entries form the chains of a hash table, newest first. A link to a
+//! released entry ends its chain, so a release touches no bucket.
 
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, RandomState};
 
-use bytemuck::{Pod, Zeroable};
-
 use super::GroupedRecord;
+use crate::column::Column;
+use crate::fault::Fault;
 use crate::prefetch::{PREFETCH_LENGTH, prefetch_item};
-use crate::probe_table::{ShardedTable, TableEntry};
 
-/// Locates the latest records of one group.
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
+/// At 300,000 transfers a second, a tenth of the accounts' buckets has an entry. The unit tests have many collisions.
+const BUCKET_COUNT: usize = if cfg!(test) { 1 << 8 } else { 1 << 22 };
+
+/// A queue whose items keep their positions. These wrap around.
+struct PositionQueue<T> {
+    items: VecDeque<T>,
+    first_position: u32,
+}
+
+impl<T> PositionQueue<T> {
+    fn create_empty() -> Self {
+        // Every test of a few blocks then covers the wraparound.
+        Self { items: VecDeque::new(), first_position: u32::MAX - 8 }
+    }
+
+    /// The result is beyond `items` if the item was released.
+    #[inline]
+    fn get_index(&self, position: u32) -> usize {
+        position.wrapping_sub(self.first_position) as usize
+    }
+
+    #[inline]
+    fn get_end_position(&self) -> u32 {
+        self.first_position.wrapping_add(self.items.len() as u32)
+    }
+
+    fn release_items(&mut self, count: usize) {
+        self.items.drain(..count);
+        self.first_position = self.first_position.wrapping_add(count as u32);
+        // Returns the memory that a stalled source has caused.
+        if self.items.capacity() > 4 * self.items.len().max(1 << 18) {
+            self.items.shrink_to(2 * self.items.len());
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
 struct Entry {
-    /// A bijection of the group's index.
-    hash: u32,
-    /// Bit `i` is set if the overlay has the group's record `i`.
+    group: u32,
+    /// Bit `i` is set if the entry has the group's record `i`.
     mask: u32,
-    /// The sequence number of the block that stores the records. It wraps around.
-    block_number: u32,
-    /// The position of the first one in that block's `records`.
-    offset: u32,
+    first_record_position: u32,
+    /// The value of the bucket before this entry.
+    next_position: u32,
 }
 
-impl TableEntry for Entry {
-    fn get_hash(&self) -> u32 {
-        self.hash
-    }
-
-    fn is_free(&self) -> bool {
-        self.mask == 0
-    }
-}
-
-struct OverlayBlock<T> {
+struct OverlayBlock {
     height: u64,
-    /// For each written group, its entry before the block. The `mask` is 0 if it had none.
-    replaced_entries: Vec<Entry>,
-    records: Vec<T>,
+    entry_count: usize,
+    record_count: usize,
 }
 
 /// A group as of the end of a block.
@@ -53,12 +74,15 @@ pub struct WrittenGroup<'a, T> {
 }
 
 pub struct Overlay<T> {
-    index: ShardedTable<Entry>,
+    /// The position of each chain's first entry. After a wraparound, an outdated one may lead into another chain, which
+    /// has no entry of this bucket's groups.
+    buckets: Column<u32>,
+    entries: PositionQueue<Entry>,
+    records: PositionQueue<T>,
     /// Oldest first.
-    blocks: VecDeque<OverlayBlock<T>>,
-    first_block_number: u32,
+    blocks: VecDeque<OverlayBlock>,
     /// Random, because clients choose the groups.
-    hash_keys: [u32; 2],
+    multiplier: usize,
 }
 
 /// Yields the positions of the set bits.
@@ -70,76 +94,76 @@ fn iter_bits(mask: u32) -> impl Iterator<Item = usize> {
 impl<T: GroupedRecord> Overlay<T> {
     pub fn create_empty() -> Self {
         Self {
-            index: ShardedTable::default(),
+            buckets: Column::create_zeroed(BUCKET_COUNT),
+            entries: PositionQueue::create_empty(),
+            records: PositionQueue::create_empty(),
             blocks: VecDeque::new(),
-            // Every test of a few blocks then covers the wraparound.
-            first_block_number: u32::MAX - 2,
-            hash_keys: bytemuck::cast(RandomState::new().hash_one(())),
+            multiplier: RandomState::new().hash_one(()) as usize | 1,
         }
     }
 
+    /// A small table has no collisions, and uses only the first pages of `buckets`.
     #[inline]
-    fn hash_group(&self, group: u32) -> u32 {
-        let product = (group ^ self.hash_keys[0]).wrapping_mul(self.hash_keys[1] | 1);
-        let product = (product ^ product >> 16).wrapping_mul(0x7FEB_352D);
-        let product = (product ^ product >> 15).wrapping_mul(0x846C_A68B);
-        product ^ product >> 16
-    }
-
-    #[inline]
-    fn prefetch_entry(&self, hash: u32) {
-        self.index.get_shard(hash).prefetch_slot(hash);
+    fn get_bucket(&self, group: u32) -> usize {
+        (group as usize / BUCKET_COUNT).wrapping_mul(self.multiplier).wrapping_add(group as usize)
+            % BUCKET_COUNT
     }
 
     #[inline]
     pub fn prefetch_group(&self, group: u32) {
-        self.prefetch_entry(self.hash_group(group));
+        prefetch_item(&self.buckets, self.get_bucket(group));
     }
 
     #[inline]
-    fn find_block(&self, entry: &Entry) -> Option<&OverlayBlock<T>> {
-        self.blocks.get(entry.block_number.wrapping_sub(self.first_block_number) as usize)
+    fn find_entry(&self, group: u32) -> Option<&Entry> {
+        let (mut position, mut end_index) = (self.buckets[self.get_bucket(group)], self.entries.items.len());
+        loop {
+            end_index = Some(self.entries.get_index(position)).filter(|index| *index < end_index)?;
+            let entry = &self.entries.items[end_index];
+            if entry.group == group {
+                return Some(entry);
+            }
+            position = entry.next_position;
+        }
     }
 
     /// Replaces those `records` of `group` that the overlay has.
     #[inline]
     pub fn patch_group(&self, group: u32, records: &mut [T]) {
-        let hash = self.hash_group(group);
-        let Some(entry) = self.index.get_shard(hash).find_entry(hash, |entry| entry.hash == hash) else {
-            return;
-        };
-        let block = self.find_block(&entry).expect("a block is released with its entries");
-        for (position, record) in iter_bits(entry.mask).zip(&block.records[entry.offset as usize..]) {
-            records[position] = *record;
+        let Some(entry) = self.find_entry(group) else { return };
+        for (position, index) in
+            iter_bits(entry.mask).zip(self.records.get_index(entry.first_record_position)..)
+        {
+            records[position] = self.records.items[index];
         }
     }
 
-    pub fn append_block(&mut self, height: u64, groups: &[WrittenGroup<'_, T>]) {
-        let block_number = self.first_block_number.wrapping_add(self.blocks.len() as u32);
-        let (mut replaced_entries, mut records) =
-            (Vec::with_capacity(groups.len()), Vec::with_capacity(groups.len()));
+    pub fn append_block(&mut self, height: u64, groups: &[WrittenGroup<'_, T>], fault: Option<Fault>) {
+        let groups = if Fault::OverlayReleasesEarly.is_enabled(fault) { &[] } else { groups };
+        let old_record_count = self.records.items.len();
         for groups in groups.chunks(PREFETCH_LENGTH) {
             for written in groups {
                 self.prefetch_group(written.group);
                 prefetch_item(written.records, written.mask.trailing_zeros() as usize);
             }
-            for written in groups {
-                let (hash, offset) = (self.hash_group(written.group), records.len() as u32);
-                let is_match = |entry: &Entry| entry.hash == hash;
-                let replaced = self.index.get_shard_mut(hash).replace_entry(hash, is_match, |old| Entry {
-                    hash,
-                    mask: old.mask | written.mask,
-                    block_number,
-                    offset,
-                });
-                records.extend(
-                    iter_bits(replaced.mask | written.mask).map(|position| written.records[position]),
-                );
-                replaced_entries.push(Entry { hash, ..replaced });
+            for &WrittenGroup { group, mask, records } in groups {
+                let (mask, bucket) =
+                    (mask | self.find_entry(group).map_or(0, |entry| entry.mask), self.get_bucket(group));
+                let next_position =
+                    std::mem::replace(&mut self.buckets[bucket], self.entries.get_end_position());
+                let first_record_position = self.records.get_end_position();
+                self.entries.items.push_back(Entry { group, mask, first_record_position, next_position });
+                iter_bits(mask).for_each(|position| self.records.items.push_back(records[position]));
             }
         }
-        records.shrink_to_fit();
-        self.blocks.push_back(OverlayBlock { height, replaced_entries, records });
+        if Fault::OverlayCorruptsRecords.is_enabled(fault) {
+            self.records
+                .items
+                .range_mut(old_record_count..)
+                .for_each(|record| bytemuck::bytes_of_mut(record)[8] ^= 1);
+        }
+        let record_count = self.records.items.len() - old_record_count;
+        self.blocks.push_back(OverlayBlock { height, entry_count: groups.len(), record_count });
     }
 
     /// Drops the blocks up to `applied_height`, but not the latest `unfinalized_count`.
@@ -147,33 +171,22 @@ impl<T: GroupedRecord> Overlay<T> {
         while self.blocks.len() > unfinalized_count
             && let Some(block) = self.blocks.pop_front_if(|block| block.height <= applied_height)
         {
-            let block_number = self.first_block_number;
-            for entries in block.replaced_entries.chunks(PREFETCH_LENGTH) {
-                entries.iter().for_each(|entry| self.prefetch_entry(entry.hash));
-                for &Entry { hash, .. } in entries {
-                    let is_match = |entry: &Entry| entry.hash == hash && entry.block_number == block_number;
-                    self.index.get_shard_mut(hash).remove(hash, is_match);
-                }
-            }
-            self.first_block_number = block_number.wrapping_add(1);
+            self.entries.release_items(block.entry_count);
+            self.records.release_items(block.record_count);
         }
     }
 
     /// Undoes the latest block that has not been undone.
-    pub fn revert_block(&mut self) {
-        for replaced in self.blocks.pop_back().expect("an unfinalized block is not released").replaced_entries
-        {
-            let is_retained = !replaced.is_free() && self.find_block(&replaced).is_some();
-            let shard = self.index.get_shard_mut(replaced.hash);
-            shard.remove(replaced.hash, |entry| entry.hash == replaced.hash);
-            if is_retained {
-                shard.insert(replaced);
-            }
+    pub fn revert_block(&mut self, fault: Option<Fault>) {
+        if Fault::OverlaySkipsUndo.is_enabled(fault) {
+            return;
         }
-    }
-
-    #[cfg(test)]
-    pub fn iter_records_mut(&mut self) -> impl Iterator<Item = &mut T> {
-        self.blocks.iter_mut().flat_map(|block| &mut block.records)
+        let block = self.blocks.pop_back().expect("an unfinalized block is not released");
+        for _ in 0..block.entry_count {
+            let entry = self.entries.items.pop_back().expect("the block has appended it");
+            let bucket = self.get_bucket(entry.group);
+            self.buckets[bucket] = entry.next_position;
+        }
+        self.records.items.truncate(self.records.items.len() - block.record_count);
     }
 }

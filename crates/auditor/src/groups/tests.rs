@@ -8,6 +8,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::{GroupMismatch, GroupSource, GroupedTable};
+use crate::fault::Fault;
 use crate::test_support::instructions::*;
 use crate::test_support::{Draft, ZERO, build_snapshot, build_versioned_block, derive_key, encode};
 use crate::{Auditor, BlockResult, CheckedBlock, ExecuteError, HashedTables, SnapshotError, Table};
@@ -319,14 +320,19 @@ fn source_cannot_change_the_length_of_a_table() {
 }
 
 #[test]
-fn corrupted_overlay_is_a_mismatch() {
-    let mut pair = Pair::new(40);
-    pair.apply_transactions(&[pair.draft_transfer(9, 21)]);
-    for account in pair.auditor.state.accounts.get_verifier().overlay.write().iter_records_mut() {
-        account.balance += u64::from(account.wallet == 21);
+fn each_bug_of_the_overlay_is_a_mismatch() {
+    for fault in [Fault::OverlayReleasesEarly, Fault::OverlayCorruptsRecords, Fault::OverlaySkipsUndo] {
+        let mut pair = Pair::new(40);
+        pair.auditor.set_fault(Some(fault));
+        let parent = pair.auditor.get_head();
+        pair.apply_transactions(&[pair.draft_transfer(9, 21)]);
+        if fault == Fault::OverlaySkipsUndo {
+            pair.auditor.rollback_to(&parent.block_id).unwrap();
+            pair.reference.rollback_to(&parent.block_id).unwrap();
+        }
+        let drafts = [pair.draft_transfer(30, 21)];
+        pair.assert_mismatch(&drafts, Accounts, 64);
     }
-    let drafts = [pair.draft_transfer(21, 30)];
-    pair.assert_mismatch(&drafts, Accounts, 64);
 }
 
 #[test]

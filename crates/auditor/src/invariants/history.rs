@@ -5,12 +5,16 @@ use std::collections::VecDeque;
 use std::hash::{BuildHasher, RandomState};
 
 use bytemuck::{Pod, Zeroable};
+use rayon::prelude::*;
 use siphasher::sip128::{Hash128, SipHasher13};
 
 use crate::acceptance_filter::AcceptanceFilter;
-use crate::probe_table::{ShardedTable, TableEntry};
+use crate::probe_table::{ProbeTable, ShardedTable, TableEntry};
 use crate::records::{PaymentPage, PaymentRecord, ShortHash, is_vacant};
 use crate::state::State;
+
+/// The pages per task of a load.
+const LOAD_PAGE_COUNT: usize = 1024;
 
 /// Something of which the state may hold only one.
 #[derive(Clone, Copy)]
@@ -46,6 +50,12 @@ impl TableEntry for Fingerprint {
 }
 
 impl UniqueKey {
+    #[inline]
+    fn compute_fingerprint(self, hasher: &SipHasher13) -> Fingerprint {
+        let Hash128 { h1: first, h2: second } = hasher.hash(bytemuck::bytes_of(&self.encode()));
+        Fingerprint([first as u32, (first >> 32) as u32, second as u32 | 1])
+    }
+
     fn encode(self) -> [u32; 7] {
         match self {
             Self::PaymentLog { wallet } => [0, wallet, 0, 0, 0, 0, 0],
@@ -70,36 +80,38 @@ pub struct History {
 }
 
 impl History {
+    /// Runs on the rayon pool.
     pub fn from_state(state: &State) -> Self {
-        let keys = RandomState::new();
-        let mut history = Self {
-            hasher: SipHasher13::new_with_keys(keys.hash_one(0), keys.hash_one(1)),
-            table: ShardedTable::default(),
+        let (keys, tables) = (RandomState::new(), &state.extensions);
+        let hasher = SipHasher13::new_with_keys(keys.hash_one(0), keys.hash_one(1));
+        let nonempty_logs = tables.payment_logs.iter().filter(|log| log.first_index < log.length);
+        let lengths = foldhash::HashMap::from_iter(nonempty_logs.map(|log| (log.wallet, log.length)));
+        let list_final_payments = |(pages, records): (&[PaymentPage], &[PaymentRecord])| {
+            let mut fingerprints = Vec::new();
+            for (page, records) in pages.iter().zip(records.chunks(PaymentPage::LENGTH as usize)) {
+                let (wallet, is_used) = (page.wallet, page.status == PaymentPage::USED);
+                let length = lengths.get(&wallet).copied().filter(|_| is_used).unwrap_or(0);
+                let records = (page.get_first_index()..length).zip(records).map(|(_, record)| record);
+                fingerprints
+                    .extend(iter_final_payments(wallet, records).map(|key| key.compute_fingerprint(&hasher)));
+            }
+            fingerprints
+        };
+        let records = tables.payment_records.par_chunks(LOAD_PAGE_COUNT * PaymentPage::LENGTH as usize);
+        let mut pieces: Vec<_> =
+            tables.payment_pages.par_chunks(LOAD_PAGE_COUNT).zip(records).map(list_final_payments).collect();
+        let logs = tables.payment_logs.iter().map(|log| UniqueKey::PaymentLog { wallet: log.wallet });
+        let sequences = (tables.temporary_sequences.iter().filter(|sequence| !is_vacant(*sequence)))
+            .map(|sequence| UniqueKey::TemporarySequence { wallet: sequence.wallet, name: sequence.name });
+        pieces.push(logs.chain(sequences).map(|key| key.compute_fingerprint(&hasher)).collect());
+        Self {
+            hasher,
+            table: ShardedTable::from_entries(&pieces, |shard, fingerprint| {
+                _ = update_shard(shard, fingerprint, true)
+            }),
             undo_log: VecDeque::new(),
             acceptance_filter: state.acceptance_filter.clone(),
-        };
-        let (tables, mut lengths) = (&state.extensions, foldhash::HashMap::default());
-        for log in tables.payment_logs.iter() {
-            history.set_presence(UniqueKey::PaymentLog { wallet: log.wallet }, true);
-            lengths.extend((log.first_index < log.length).then_some((log.wallet, log.length)));
         }
-        let page_records = tables.payment_records.chunks(PaymentPage::LENGTH as usize);
-        for (page, records) in tables.payment_pages.iter().zip(page_records) {
-            let (wallet, is_used) = (page.wallet, page.status == PaymentPage::USED);
-            let length = lengths.get(&wallet).copied().filter(|_| is_used).unwrap_or(0);
-            history.set_final_payments(
-                wallet,
-                (page.get_first_index()..length).zip(records).map(|(_, record)| record),
-                true,
-            );
-        }
-        for sequence in tables.temporary_sequences.iter().filter(|sequence| !is_vacant(*sequence)) {
-            history.set_presence(
-                UniqueKey::TemporarySequence { wallet: sequence.wallet, name: sequence.name },
-                true,
-            );
-        }
-        history
     }
 
     /// Starts the undo data of a block, and keeps that of its `unfinalized_count` latest ancestors.
@@ -119,9 +131,9 @@ impl History {
     /// Returns the fingerprint of a key whose presence is about to be set.
     #[inline]
     pub(super) fn prefetch_key(&self, key: UniqueKey) -> Fingerprint {
-        let Hash128 { h1: first, h2: second } = self.hasher.hash(bytemuck::bytes_of(&key.encode()));
-        self.table.get_shard(first as u32).prefetch_slot(first as u32);
-        Fingerprint([first as u32, (first >> 32) as u32, second as u32 | 1])
+        let fingerprint = key.compute_fingerprint(&self.hasher);
+        self.table.get_shard(fingerprint.get_hash()).prefetch_slot(fingerprint.get_hash());
+        fingerprint
     }
 
     /// Inserts or removes `key`, and returns whether it was present.
@@ -145,24 +157,36 @@ impl History {
         records: impl Iterator<Item = &'a PaymentRecord>,
         is_present: bool,
     ) {
-        let keys = records
-            .filter(|record| record.is_final())
-            .map(|record| UniqueKey::FinalPayment { wallet, payment_id: record.payment_id });
-        for fingerprint in Vec::from_iter(keys.map(|key| self.prefetch_key(key))) {
+        for fingerprint in
+            Vec::from_iter(iter_final_payments(wallet, records).map(|key| self.prefetch_key(key)))
+        {
             self.set_fingerprint(fingerprint, is_present);
         }
     }
 
     fn update_table(&mut self, fingerprint: Fingerprint, is_present: bool) -> bool {
-        let (hash, is_match) = (fingerprint.get_hash(), |other: &Fingerprint| *other == fingerprint);
-        let shard = self.table.get_shard_mut(hash);
-        if !is_present {
-            return shard.remove(hash, is_match);
-        }
-        let was_present = shard.find_entry(hash, is_match).is_some();
-        if !was_present {
-            shard.insert(fingerprint);
-        }
-        was_present
+        update_shard(self.table.get_shard_mut(fingerprint.get_hash()), fingerprint, is_present)
     }
+}
+
+fn iter_final_payments<'a>(
+    wallet: u32,
+    records: impl Iterator<Item = &'a PaymentRecord>,
+) -> impl Iterator<Item = UniqueKey> {
+    let final_records = records.filter(|record| record.is_final());
+    final_records.map(move |record| UniqueKey::FinalPayment { wallet, payment_id: record.payment_id })
+}
+
+/// Inserts or removes `fingerprint`, and returns whether it was present.
+#[inline]
+fn update_shard(shard: &mut ProbeTable<Fingerprint>, fingerprint: Fingerprint, is_present: bool) -> bool {
+    let (hash, is_match) = (fingerprint.get_hash(), |other: &Fingerprint| *other == fingerprint);
+    if !is_present {
+        return shard.remove(hash, is_match);
+    }
+    let was_present = shard.find_entry(hash, is_match).is_some();
+    if !was_present {
+        shard.insert(fingerprint);
+    }
+    was_present
 }
