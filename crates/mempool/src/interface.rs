@@ -27,6 +27,8 @@ pub struct MempoolConfig {
     pub authenticator: Arc<dyn Authenticator>,
     /// Whether a peer can relay a batch now.
     pub is_connected: Box<dyn Fn(ValidatorId) -> bool + Send>,
+    /// Whether a long lane needs signed relays now. In several sites, the transport relays each broadcast by itself.
+    pub needs_signed_relays: Box<dyn Fn() -> bool + Send>,
     /// The genesis limit of a payload's length.
     pub max_block_bytes: usize,
     /// The genesis interval between blocks.

@@ -5,7 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use mesa_crypto::Committee;
 use mesa_network::Channel;
-use mesa_network::forwarding::{Forwarder, ForwardingFrame, ForwardingStatistics, PeerFrame};
+use mesa_network::forwarding::{
+    Forwarder, ForwardingFrame, ForwardingOptions, ForwardingStatistics, PeerFrame,
+};
 use mesa_types::{Hash, ValidatorId};
 
 use crate::simulation::{LocalEvent, Simulation};
@@ -17,11 +19,14 @@ pub(crate) fn set_neighbors(forwarder: &mut Forwarder, committee: &Committee) {
 }
 
 impl Simulation {
+    pub(crate) fn get_forwarding_options(&self) -> Option<ForwardingOptions> {
+        let has_sites =
+            self.network.get_round_trip(0, self.processes.len() - 1) > self.network.get_round_trip(0, 0);
+        self.scenario.forwarding.filter(|_| has_sites && self.network.topology.get_grid().is_none())
+    }
+
     pub(crate) fn create_forwarder(&self, index: usize, committee: &Committee) -> Option<Forwarder> {
-        let has_sites = self.network.get_round_trip(0, self.processes.len() - 1)
-            > self.network.get_round_trip(0, 0)
-            && self.network.topology.get_grid().is_none();
-        let (process, options) = (&self.processes[index], self.scenario.forwarding.filter(|_| has_sites)?);
+        let (process, options) = (&self.processes[index], self.get_forwarding_options()?);
         let secret = Hash::digest(&[&index.to_le_bytes(), &process.incarnation.to_le_bytes()]).0;
         let mut forwarder = Forwarder::new(process.get_validator(), secret, options);
         set_neighbors(&mut forwarder, committee);

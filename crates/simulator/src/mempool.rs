@@ -32,11 +32,14 @@ impl Simulation {
             Some(deployment) => (4_000_000 / u64::from(deployment.get_weight()), Duration::from_millis(3)),
             None => (BLOCK_COST_TARGET, Duration::ZERO),
         };
+        let has_site_relays =
+            self.get_forwarding_options().is_some_and(|options| options.min_relayed_rate < usize::MAX);
         let config = MempoolConfig {
             committee: self.build_committee(self.processes[index].disk.protocol.get_latest_set()),
             validator,
             authenticator: Arc::new(self.processes[index].authenticator),
             is_connected: Box::new(self.network.build_connection_test(index, validator)),
+            needs_signed_relays: Box::new(move || !has_site_relays),
             max_block_bytes: self.scenario.max_block_bytes as usize,
             slot_duration: self.scenario.slot_duration,
             block_cost_target,

@@ -170,6 +170,7 @@ pub(crate) fn create_mempool(
 ) -> Mempool {
     let state = store.read_state(ReadLevel::Confirmed);
     let wallets = WalletTable::new(state.get_global().min_fee, Box::new(ConfirmedWallets(store.clone())));
+    let relay_network = network.clone();
     let config = MempoolConfig {
         committee: identity.sets.get_latest(),
         validator: identity.validator,
@@ -177,7 +178,8 @@ pub(crate) fn create_mempool(
             identity.sets.get_latest(),
             identity.keys.clone(),
         )),
-        is_connected: Box::new(move |peer| network.is_connected(peer)),
+        is_connected: Box::new(move |peer| network.is_connected(peer) || network.has_detour(peer)),
+        needs_signed_relays: Box::new(move || relay_network.needs_signed_relays()),
         max_block_bytes: identity.genesis.max_block_bytes as usize,
         slot_duration: Duration::from_millis(identity.genesis.slot_duration_ms),
         block_cost_target: tuning.block_cost_target.min(state.get_global().block_cost_limit / 2),

@@ -146,7 +146,7 @@ impl Exchange {
     ) -> BatchId {
         let MempoolConfig { committee, validator, authenticator, is_connected, .. } = &self.config;
         let batch = Batch::new(&committee.get_chain_id(), *validator, self.next_slot, frames);
-        if group_size <= 1 || frames.len() < MIN_RELAYED_BYTES {
+        if group_size <= 1 || frames.len() < MIN_RELAYED_BYTES || !(self.config.needs_signed_relays)() {
             // Serving the leaders last costs about 1.5 ms, so only an origin that is likely to pause does it.
             let destination = match *leaders {
                 [(_, first), (_, second), ..] if self.routes.get_status(*validator).is_unhealthy => {

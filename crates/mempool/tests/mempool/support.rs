@@ -108,6 +108,7 @@ impl Network {
                 validator: ValidatorId(index),
                 authenticator: Arc::new(CommitteeAuthenticator::new(committee.clone(), keys)),
                 is_connected: Box::new(|_| true),
+                needs_signed_relays: Box::new(|| true),
                 max_block_bytes: MAX_BLOCK_BYTES,
                 slot_duration: SLOT_DURATION,
                 block_cost_target,

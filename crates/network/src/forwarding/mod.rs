@@ -186,6 +186,11 @@ impl Forwarder {
         self.has_several_sites() && 2 * sites.map(|site| site.members.len()).sum::<usize>() > self.peers.len()
     }
 
+    /// Whether frames for `peer` take a detour.
+    pub fn has_detour(&self, peer: ValidatorId) -> bool {
+        self.get_peer(peer).is_some_and(|peer| peer.link.detour.is_some())
+    }
+
     /// Returns the routes in use and the totals.
     pub fn get_statistics(&self) -> ForwardingStatistics {
         let detoured_peer_count =

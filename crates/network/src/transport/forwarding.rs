@@ -148,6 +148,11 @@ impl NetworkHandle {
         }
     }
 
+    /// Whether frames for `peer` take a detour, and so need no connection to it.
+    pub fn has_detour(&self, peer: ValidatorId) -> bool {
+        self.get_active_forwarder().is_some_and(|shared| shared.forwarder.lock().has_detour(peer))
+    }
+
     /// Whether the mempool should relay a long lane itself, because [`Self::broadcast_batch`] would send it to every peer.
     pub fn needs_signed_relays(&self) -> bool {
         let has_site_relays = |shared: &SharedForwarder| {
