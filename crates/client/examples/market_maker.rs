@@ -64,9 +64,9 @@ async fn main() -> anyhow::Result<()> {
             },
             Quote { client_order_id: 2, side: Side::Sell, price: middle_price + HALF_SPREAD, quantity: 10 },
         ])?;
-        let cancel_at_slot = client.estimate_slot_after(CANCEL_DELAY).await?;
+
         let instructions = [
-            Instruction::ScheduleCancel { market: MARKET, cancel_at_slot },
+            mesa_client::build_scheduled_cancel(MARKET, client.estimate_expiry_after(CANCEL_DELAY).await?),
             Instruction::ReplaceQuotes { market: MARKET, quotes },
         ];
         let transactions = wallet.sign_instructions(instructions).await?;

@@ -27,7 +27,10 @@ impl Client {
         Ok(self.retry_verified_call(|connection| self.read_proven_header(connection)).await?.timestamp_ms)
     }
 
-    async fn read_proven_header(&self, connection: Connection) -> Result<BlockHeader, ClientError> {
+    pub(crate) async fn read_proven_header(
+        &self,
+        connection: Connection,
+    ) -> Result<BlockHeader, ClientError> {
         // Every chain has an account, and each account proof holds a header.
         let (account, options) = (AccountId(0), ReadOptions::CONFIRMED);
         let header = match connection.read(&GetAccountProof { account }, options).await {

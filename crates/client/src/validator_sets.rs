@@ -54,6 +54,8 @@ pub(crate) struct KnownSets {
     proven_fee: OnceLock<u64>,
     /// The slot of the latest proven state, and when it was proven.
     pub proven_slot: Mutex<Option<(Instant, Slot)>>,
+    /// The header from which deadlines count, and when it was proven. It is locked during that proof.
+    pub proven_header: tokio::sync::Mutex<Option<(Instant, mesa_types::BlockHeader)>>,
     /// Present if the chain has ended.
     pub ended_chain: Option<EndedChain>,
 }
@@ -88,6 +90,7 @@ impl KnownSets {
             full_poll_time: None.into(),
             proven_fee: OnceLock::new(),
             proven_slot: None.into(),
+            proven_header: None.into(),
             ended_chain: tip.map(EndedChain::new),
         })
     }

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use mesa_api::methods::GetWallet;
-use mesa_api::{AssetInfo, Commitment, ErrorCode, EventInfo, HoldInfo, ReadOptions};
-use mesa_client::{Client, ClientError};
-use mesa_types::limits::MAX_HOLD_LIFETIME_SLOTS;
+use mesa_api::{AssetInfo, Commitment, ErrorCode, HoldInfo, ReadOptions};
+use mesa_client::{Client, ClientError, build_hold};
+use mesa_types::limits::{HOLD_MS_PER_SLOT, MAX_HOLD_LIFETIME_SLOTS};
 use mesa_types::{AssetId, Instruction, Slot, WalletId};
 use serde_json::json;
 
@@ -17,7 +17,7 @@ use crate::wallet::arguments::parse_duration;
 use crate::wallet::catalog::{
     Catalog, parse_positive_amount, read_account_holds, read_accounts, verify_owners,
 };
-use crate::wallet::format::format_table;
+use crate::wallet::format::{format_expiry, format_table};
 use crate::wallet::keys::{OwnerArguments, WalletArgument, parse_wallet};
 use crate::wallet::network::{CommitmentArgument, NetworkArguments};
 use crate::wallet::run_future;
@@ -37,7 +37,7 @@ enum Command {
     Place {
         #[command(flatten)]
         payment: PaymentArguments,
-        /// The approximate time until the funds are released, such as 15m or 48h.
+        /// The time until the funds are released, such as 15m or 48h.
         #[arg(long, value_parser = parse_duration)]
         expires_in: Duration,
         /// The fee in asset 0, if the wallet's live holds need more than the minimum.
@@ -57,7 +57,7 @@ enum Command {
         /// The amount by which the hold rises.
         #[arg(long, required_unless_present = "expires_in")]
         add: Option<String>,
-        /// The approximate time from now until the funds are released. It never shortens the hold.
+        /// The time from now until the funds are released. It never shortens the hold.
         #[arg(long, value_parser = parse_duration)]
         expires_in: Option<Duration>,
         /// The fee in asset 0, if the wallet's live holds need more than the minimum.
@@ -160,19 +160,13 @@ async fn find_verified_hold<'a>(
 impl ResolvedHold<'_> {
     /// Returns the amount in the proven receipt that placed the hold. A capture of less would release the rest.
     async fn prove_amount(&self, client: &Client) -> anyhow::Result<u64> {
-        let HoldInfo { from, to, hold_id, amount, .. } = self.hold;
+        let HoldInfo { from, hold_id, amount, .. } = self.hold;
         let options = ReadOptions::CONFIRMED.with_min_slot(self.slot);
-        let (source, source_options) = client.find_nonce_chain(self.from, hold_id, options).await?;
-        let receipt = source.get_verified_nonce_receipt(self.from, hold_id, source_options).await;
-        let receipt =
-            receipt.with_context(|| format!("cannot prove the amount of hold {hold_id}; pass --amount"))?;
-        // A recovery moves the expiry slot.
-        let is_placement = |event: &EventInfo| {
-            matches!(*event, EventInfo::HoldPlaced { expiry_slot, .. }
-                if *event == EventInfo::HoldPlaced { from, to, hold_id, amount, expiry_slot })
-        };
+        let placement = client.prove_hold_placement(&self.hold, options).await;
+        let (leg, _) =
+            placement.with_context(|| format!("cannot prove the amount of hold {hold_id}; pass --amount"))?;
         ensure!(
-            receipt.value.events.iter().any(is_placement),
+            leg.amount == amount,
             "the validator's report of hold {hold_id}, with {amount} minor units, differs from its proven receipt; pass --amount if the hold was extended or partly captured"
         );
         // No proof shows that the hold is unchanged since its placement.
@@ -194,30 +188,29 @@ async fn build_capture(
     amount: u64,
     keeps_remainder: bool,
 ) -> anyhow::Result<Instruction> {
-    let result = match keeps_remainder {
-        true => client.build_partial_capture(hold, amount).await,
-        false => client.build_capture(hold, amount).await,
-    };
-    match result {
-        Ok(instruction) => {
-            let min_version = instruction.get_min_rules_version();
-            if client.get_verified_rules_version(min_version).await? >= min_version {
-                return Ok(instruction);
-            }
-        }
+    let reference = match client.prove_hold_placement(hold, ReadOptions::CONFIRMED).await {
+        Ok((_, reference)) => reference,
         Err(error)
             if error.get_code() == Some(ErrorCode::HistoryUnavailable)
                 || matches!(error, ClientError::InvalidProof(_)) =>
         {
             eprintln!("warning: the capture lacks the hold's reference: {error}");
+            Default::default()
         }
         Err(error) => return Err(error.into()),
-    }
+    };
     let HoldInfo { from, to, hold_id, .. } = *hold;
-    Ok(match keeps_remainder {
-        true => Instruction::CaptureHoldPart { from, to, hold_id, amount, reference: Default::default() },
-        false => Instruction::CaptureHold { from, to, hold_id, amount },
-    })
+    if keeps_remainder {
+        return Ok(Instruction::CaptureHoldPart { from, to, hold_id, amount, reference });
+    }
+    if !reference.is_empty() {
+        let instruction = Instruction::CaptureHoldWithReference { from, to, hold_id, amount, reference };
+        let min_version = instruction.get_min_rules_version();
+        if client.get_verified_rules_version(min_version).await? >= min_version {
+            return Ok(instruction);
+        }
+    }
+    Ok(Instruction::CaptureHold { from, to, hold_id, amount })
 }
 
 async fn open_payer(
@@ -232,15 +225,16 @@ async fn open_payer(
     Ok(sender)
 }
 
-async fn estimate_expiry_slot(sender: &Sender, expires_in: Duration) -> anyhow::Result<Slot> {
-    let slot_duration_ms = sender.get_client().get_genesis().genesis.slot_duration_ms;
-    let max_lifetime = Duration::from_millis(MAX_HOLD_LIFETIME_SLOTS * slot_duration_ms);
+/// `is_timed` tells whether the hold has a deadline in place of an expiry slot.
+fn check_lifetime(client: &Client, expires_in: Duration, is_timed: bool) -> anyhow::Result<()> {
+    let slot_duration_ms =
+        if is_timed { HOLD_MS_PER_SLOT } else { client.get_genesis().genesis.slot_duration_ms };
+    let max_hours = MAX_HOLD_LIFETIME_SLOTS * slot_duration_ms / 3_600_000;
     ensure!(
-        expires_in <= max_lifetime,
-        "--expires-in is too long, expected at most {}h with this chain's {slot_duration_ms} ms slots",
-        max_lifetime.as_secs() / 3600
+        expires_in <= Duration::from_hours(max_hours),
+        "--expires-in is too long, expected at most {max_hours}h"
     );
-    Ok(sender.get_client().estimate_slot_after(expires_in).await?)
+    Ok(())
 }
 
 pub fn run_command(Arguments { command, network }: Arguments, output: OutputFormat) -> anyhow::Result<()> {
@@ -249,13 +243,9 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
             Command::Place { payment, expires_in, fee, signer } => {
                 let sender = open_payer(&signer, &network, fee).await?;
                 let leg = payment.resolve_leg(&sender).await?;
-                let expiry_slot = estimate_expiry_slot(&sender, expires_in).await?;
-                sender
-                    .execute_instruction(
-                        Instruction::PlaceHold { leg, expiry_slot, reference: payment.reference },
-                        output,
-                    )
-                    .await
+                let expiry = sender.get_client().estimate_expiry_after(expires_in).await?;
+                check_lifetime(sender.get_client(), expires_in, expiry.is_timed())?;
+                sender.execute_instruction(build_hold(leg, expiry, payment.reference), output).await
             }
             Command::Extend { to, id, add, expires_in, fee, signer } => {
                 let sender = open_payer(&signer, &network, fee).await?;
@@ -265,12 +255,9 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
                 };
                 let found = sender.get_client().retry_on_each_node(find_hold).await?;
                 let added_amount = add.map_or(Ok(0), |text| parse_positive_amount(&text, found.asset))?;
-                let expiry_slot = match expires_in {
-                    Some(expires_in) => estimate_expiry_slot(&sender, expires_in).await?,
-                    None => Slot(0),
-                };
-                let HoldInfo { from, to, hold_id, .. } = found.hold;
-                let instruction = Instruction::ExtendHold { from, to, hold_id, added_amount, expiry_slot };
+                let client = sender.get_client();
+                check_lifetime(client, expires_in.unwrap_or_default(), found.hold.get_expiry().is_timed())?;
+                let instruction = client.build_hold_extension(&found.hold, added_amount, expires_in).await?;
                 sender.execute_instruction(instruction, output).await
             }
             Command::Capture { hold, amount, keep_remainder, signer } => {
@@ -324,7 +311,7 @@ async fn show_holds(
         let (id, amount, expiry_slot) =
             (hold.hold_id, format_amount(hold.amount, asset.decimals), hold.expiry_slot);
         objects.push(json!({
-            "id": id, "from": from, "to": to, "amount": amount, "asset": catalog.format_symbol(asset), "expiry_slot": expiry_slot,
+            "id": id, "from": from, "to": to, "amount": amount, "asset": catalog.format_symbol(asset), "expiry_slot": expiry_slot, "deadline_ms": hold.deadline_ms,
             "from_address": catalog.get_address(from), "to_address": catalog.get_address(to),
         }));
         rows.push([
@@ -333,10 +320,9 @@ async fn show_holds(
             catalog.format_wallet(to),
             amount,
             catalog.format_symbol(asset),
-            expiry_slot.to_string(),
+            format_expiry(hold.get_expiry()),
         ]);
     }
-    output.print_result(&objects, || {
-        format_table([">ID", ">FROM", ">TO", ">AMOUNT", "ASSET", ">EXPIRY SLOT"], rows)
-    })
+    output
+        .print_result(&objects, || format_table([">ID", ">FROM", ">TO", ">AMOUNT", "ASSET", "EXPIRY"], rows))
 }

@@ -7,13 +7,13 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use mesa_api::methods::{GetBook, GetOrders};
 use mesa_api::{MarketInfo, PriceLevel};
-use mesa_types::{Funding, Instruction, Quote, SelfTrade, ShortList, Side, Slot, TimeInForce};
+use mesa_types::{Expiry, Funding, Instruction, Quote, SelfTrade, ShortList, Side, Slot, TimeInForce};
 
 use crate::output::OutputFormat;
 use crate::wallet::amount::{format_amount, parse_amount};
 use crate::wallet::arguments::parse_duration;
 use crate::wallet::catalog::{Catalog, FundsArguments};
-use crate::wallet::format::{format_name, format_table};
+use crate::wallet::format::{format_expiry, format_name, format_table};
 use crate::wallet::keys::OwnerArguments;
 use crate::wallet::network::NetworkArguments;
 use crate::wallet::run_future;
@@ -105,7 +105,7 @@ struct PlaceArguments {
     /// Like --ioc, but fail unless the whole quantity is filled.
     #[arg(long, group = "immediate")]
     fok: bool,
-    /// Cancel what still rests after about this long, such as 30s.
+    /// Cancel what still rests after this long, such as 30s.
     #[arg(long, value_parser = parse_duration, conflicts_with = "immediate")]
     expires_in: Option<Duration>,
     /// Pay an --ioc or --fok order from the deposit instead, as a trade key must.
@@ -157,7 +157,7 @@ struct ReplaceArguments {
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
 struct ScheduleArguments {
-    /// The approximate delay, such as 30s.
+    /// The delay, such as 30s.
     #[arg(long, value_parser = parse_duration)]
     after: Option<Duration>,
     /// Remove the scheduled cancellation.
@@ -266,14 +266,15 @@ impl Arguments {
                     catalog.format_funds(market.quote_asset, quote)
                 )
             };
-            let has_expiry = seat.orders.iter().any(|order| order.expiry_slot.is_some());
+            let cancel = seat.cancel_at_ms.map(Expiry::Deadline).or(seat.cancel_at_slot.map(Expiry::Slot));
+            let has_expiry = seat.orders.iter().any(|order| get_order_expiry(order).is_some());
             let rows = seat.orders.iter().map(|order| {
                 [
                     order.client_order_id.to_string(),
                     format_name(&order.side),
                     format_amount(order.price, decimals),
                     order.quantity.to_string(),
-                    order.expiry_slot.map_or(String::new(), |slot| slot.to_string()),
+                    get_order_expiry(order).map_or(String::new(), format_expiry),
                 ]
             });
             format!(
@@ -285,16 +286,21 @@ impl Arguments {
                 } else {
                     ""
                 },
-                seat.cancel_at_slot.map_or(String::new(), |slot| format!(
-                    "From slot {slot}, all orders are cancelled until the schedule is renewed or cleared\n"
+                cancel.map_or(String::new(), |expiry| format!(
+                    "From {}, all orders are cancelled until the schedule is renewed or cleared\n",
+                    format_expiry(expiry)
                 )),
                 format_table(
-                    [">ID", "SIDE", ">PRICE", ">LOTS", if has_expiry { ">EXPIRY SLOT" } else { "" }],
+                    [">ID", "SIDE", ">PRICE", ">LOTS", if has_expiry { "EXPIRY" } else { "" }],
                     rows
                 )
             )
         })
     }
+}
+
+fn get_order_expiry(order: &mesa_api::OrderInfo) -> Option<Expiry> {
+    order.deadline_ms.map(Expiry::Deadline).or(order.expiry_slot.map(Expiry::Slot))
 }
 
 async fn resolve_market_funds(
@@ -391,8 +397,8 @@ async fn build_order(
     let Some(lifetime) = order.expires_in else {
         return Ok(Instruction::PlaceOrder { market: market.id, quote, time_in_force, self_trade, funding });
     };
-    let expiry_slot = sender.get_client().estimate_slot_after(lifetime).await?;
-    Ok(Instruction::PlaceExpiringOrder { market: market.id, quote, time_in_force, self_trade, expiry_slot })
+    let expiry = sender.get_client().estimate_expiry_after(lifetime).await?;
+    Ok(mesa_client::build_expiring_order(market.id, quote, time_in_force, self_trade, expiry))
 }
 
 async fn build_reduction(
@@ -435,7 +441,8 @@ async fn build_replacement(
         let price = parse_price(price, &sender.catalog, market)?;
         // A quote keeps its time priority only under the id of the resting order.
         let index = orders.iter().position(|order| {
-            (order.side, order.price, order.quantity, order.expiry_slot) == (side, price, quantity, None)
+            (order.side, order.price, order.quantity, get_order_expiry(order))
+                == (side, price, quantity, None)
         });
         let client_order_id = index.map_or(new_id, |index| orders.remove(index).client_order_id);
         Ok(Quote { client_order_id, side, price, quantity })
@@ -450,9 +457,9 @@ async fn build_schedule(
     sender: &Sender,
     market: &MarketInfo,
 ) -> anyhow::Result<Instruction> {
-    let cancel_at_slot = match schedule.after {
-        Some(delay) => sender.get_client().estimate_slot_after(delay).await?,
-        None => Slot(0),
+    let expiry = match schedule.after {
+        Some(delay) => sender.get_client().estimate_expiry_after(delay).await?,
+        None => Slot(0).into(),
     };
-    Ok(Instruction::ScheduleCancel { market: market.id, cancel_at_slot })
+    Ok(mesa_client::build_scheduled_cancel(market.id, expiry))
 }

@@ -187,6 +187,7 @@ impl Ledger<'_> {
                 amount,
                 balance,
                 counterparty_address: None,
+                payment_id: None,
                 ..row
             })?)
         };

@@ -171,7 +171,9 @@ async fn read_placed_hold(
     options: ReadOptions,
 ) -> Option<PlacedHold> {
     let key = record.receipt.events.iter().find_map(|event| match *event {
-        EventInfo::HoldPlaced { from, hold_id, .. } => Some(GetHold { from, hold_id }),
+        EventInfo::HoldPlaced { from, hold_id, .. } | EventInfo::TimedHoldPlaced { from, hold_id, .. } => {
+            Some(GetHold { from, hold_id })
+        }
         _ => None,
     })?;
     Some(match client.read_once(&key, options).await {

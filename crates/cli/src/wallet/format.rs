@@ -20,6 +20,11 @@ pub fn format_time(timestamp_ms: u64) -> String {
     timestamp.map_or_else(|| timestamp_ms.to_string(), |timestamp| format!("{timestamp:.3}"))
 }
 
+/// Formats a deadline as a UTC time, and a slot with that word.
+pub fn format_expiry(expiry: mesa_types::Expiry) -> String {
+    expiry.get_deadline_ms().map_or_else(|| expiry.to_string(), format_time)
+}
+
 /// Aligns `rows` under `header`. Columns whose title starts with `>` align to the right.
 pub fn format_table<const N: usize>(
     header: [&str; N],
@@ -127,8 +132,8 @@ pub fn get_tag_name(instruction: &Instruction) -> &'static str {
         Instruction::PlaceOrder { .. } => "place_order",
         Instruction::CancelOrder { .. } => "cancel_order",
         Instruction::ReplaceQuotes { .. } => "replace_quotes",
-        Instruction::ScheduleCancel { .. } => "schedule_cancel",
-        Instruction::PlaceHold { .. } => "place_hold",
+        Instruction::ScheduleCancel { .. } | Instruction::ScheduleTimedCancel { .. } => "schedule_cancel",
+        Instruction::PlaceHold { .. } | Instruction::PlaceTimedHold { .. } => "place_hold",
         // A statement has one type for all captures.
         Instruction::CaptureHold { .. }
         | Instruction::CaptureHoldWithReference { .. }
@@ -143,18 +148,17 @@ pub fn get_tag_name(instruction: &Instruction) -> &'static str {
         Instruction::SetGuardians { .. } => "set_guardians",
         Instruction::RecoverWallet { .. } => "recover_wallet",
         Instruction::ReduceOrder { .. } => "reduce_order",
-        Instruction::PlaceExpiringOrder { .. } => "place_expiring_order",
+        Instruction::PlaceExpiringOrder { .. } | Instruction::PlaceTimedOrder { .. } => {
+            "place_expiring_order"
+        }
         Instruction::GrantTradeKey { .. } => "grant_trade_key",
         Instruction::RevokeTradeKey { .. } => "revoke_trade_key",
         Instruction::FreezeWallet { .. } => "freeze_wallet",
         Instruction::TransferBatch { .. } => "transfer_batch",
         Instruction::AtomicBatch(_) => "atomic_batch",
-        Instruction::ExtendHold { .. } => "extend_hold",
+        Instruction::ExtendHold { .. } | Instruction::ExtendTimedHold { .. } => "extend_hold",
         Instruction::SetMarketStatus { .. } => "set_market_status",
-        Instruction::PlaceTimedHold { .. } => "place_timed_hold",
-        Instruction::ExtendTimedHold { .. } => "extend_timed_hold",
-        Instruction::PlaceTimedOrder { .. } => "place_timed_order",
-        Instruction::ScheduleTimedCancel { .. } => "schedule_timed_cancel",
+
         Instruction::RequestAcceptance { .. } => "request_acceptance",
         Instruction::AcceptHold { .. } => "accept_hold",
         Instruction::RejectHold { .. } => "reject_hold",
@@ -295,10 +299,10 @@ pub async fn format_events(
         }
         EventInfo::TimedHoldPlaced { from, to, hold_id, amount, deadline_ms } => {
             let (funds, payee) = (format_funds(from, amount), catalog.format_wallet(accounts[&to].wallet));
-            format!("placed hold {hold_id} of {funds} for wallet {payee} until block time {deadline_ms} ms")
+            format!("placed hold {hold_id} of {funds} for wallet {payee} until {}", format_time(deadline_ms))
         }
         EventInfo::TimedHoldChanged { from, hold_id, amount, deadline_ms, .. } => {
-            format!("hold {hold_id} is now {} until block time {deadline_ms} ms", format_funds(from, amount))
+            format!("hold {hold_id} is now {} until {}", format_funds(from, amount), format_time(deadline_ms))
         }
         EventInfo::AcceptanceRequested { hold_id, terms_hash, .. } => {
             format!("hold {hold_id} awaits acceptance of terms {terms_hash}")

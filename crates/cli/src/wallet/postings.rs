@@ -2,7 +2,7 @@
 
 use mesa_api::{EventInfo, TransactionRecord, WalletAddress};
 use mesa_client::Client;
-use mesa_types::{AccountId, Instruction, Leg, Slot, Transaction, TransactionId, WalletId};
+use mesa_types::{AccountId, Instruction, Leg, PaymentId, Slot, Transaction, TransactionId, WalletId};
 
 use super::catalog::read_accounts;
 use super::format::{get_instruction_name, get_tag_name};
@@ -16,6 +16,8 @@ pub struct Posting<'a> {
     pub reference: String,
     /// Its index in a `transfer_batch`.
     pub payment_index: Option<u8>,
+    /// The id that the sender gave the payment.
+    pub payment_id: Option<PaymentId>,
     /// The other account of a payment.
     pub other_account: Option<AccountId>,
     /// The owner of `other_account`, or the sender of a sponsored fee, once [`resolve_counterparties`] has run.
@@ -42,9 +44,17 @@ pub struct PostingRow {
     pub amount: Option<String>,
     pub balance: String,
     pub transaction_id: Option<TransactionId>,
+    /// Only in JSON too.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub payment_id: Option<PaymentId>,
 }
 
 impl Posting<'_> {
+    /// A fee has no id.
+    fn with_payment_id(self, payment_id: Option<PaymentId>) -> Self {
+        Self { payment_id: payment_id.filter(|_| self.kind != "fee"), ..self }
+    }
+
     pub fn to_row(&self, decimals: u8) -> PostingRow {
         PostingRow {
             time: super::format::format_time(self.record.timestamp_ms),
@@ -56,6 +66,7 @@ impl Posting<'_> {
             amount: Some(super::amount::format_amount(self.amount, decimals)),
             balance: super::amount::format_amount(self.balance, decimals),
             transaction_id: Some(self.record.receipt.id),
+            payment_id: self.payment_id,
         }
     }
 }
@@ -72,13 +83,17 @@ pub fn list_postings(record: &TransactionRecord, account: AccountId) -> Vec<Post
         return list_group_postings(record, account, name, record.reference.as_bytes(), &events);
     };
     let groups = transaction.body.instruction.split_events(&events);
+    let payment_ids = Vec::from_iter(transaction.body.get_identity().iter_ids());
     Vec::from_iter(groups.enumerate().flat_map(|(group_index, group)| {
         let is_batched = matches!(group.instruction, Instruction::TransferBatch { .. });
         let name = if is_batched { "transfer" } else { get_tag_name(group.instruction) };
         // The first group is the fee.
         let payment_index = group_index.checked_sub(1).filter(|_| is_batched).map(|index| index as u8);
         let postings = list_group_postings(record, account, name, group.reference, group.events);
-        postings.into_iter().map(move |posting| Posting { payment_index, ..posting })
+        let payment_id = payment_ids.get(usize::from(payment_index.unwrap_or(0))).copied();
+        postings
+            .into_iter()
+            .map(move |posting| Posting { payment_index, ..posting.with_payment_id(payment_id) })
     }))
 }
 
@@ -88,11 +103,16 @@ fn list_hidden_batch_postings<'a>(
     account: AccountId,
     events: &[EventInfo],
 ) -> Vec<Posting<'a>> {
-    let mut references = record.credit_references.iter();
+    let (mut references, mut payment_ids) =
+        (record.credit_references.iter(), record.credit_payment_ids.iter().copied());
     Vec::from_iter(events.split_inclusive(|event| matches!(event, EventInfo::Credit(_))).flat_map(|events| {
         let is_transfer = matches!(events, [.., EventInfo::Debit(_), EventInfo::Credit(_)]);
         let name = if is_transfer { "transfer" } else { get_instruction_name(record) };
-        list_group_postings(record, account, name, references.next().map_or(&[], String::as_bytes), events)
+        let (reference, payment_id) =
+            (references.next().map_or(&[][..], String::as_bytes), payment_ids.next());
+        list_group_postings(record, account, name, reference, events)
+            .into_iter()
+            .map(move |posting| posting.with_payment_id(payment_id))
     }))
 }
 
@@ -107,7 +127,7 @@ fn list_group_postings<'a>(
     // A payment emits each debit directly before its credit.
     let get_other_account = |index: Option<usize>| match events.get(index?)? {
         EventInfo::Debit(other) | EventInfo::Credit(other)
-            if matches!(name, "transfer" | "settle" | "capture_hold") =>
+            if matches!(name, "transfer" | "settle" | "capture_hold" | "accept_hold") =>
         {
             Some(other.account)
         }
@@ -126,6 +146,7 @@ fn list_group_postings<'a>(
             kind,
             reference: String::from_utf8_lossy(reference).into(),
             payment_index: None,
+            payment_id: None,
             other_account,
             counterparty: None,
             counterparty_address: None,
@@ -142,7 +163,13 @@ fn check_other_accounts(postings: &[Posting<'_>]) -> anyhow::Result<()> {
     let is_checked =
         |posting: &&Posting<'_>| posting.other_account.is_some() && !posting.record.transaction.0.is_empty();
     let Some(first) = postings.iter().find(is_checked) else { return Ok(()) };
-    let legs = super::terms::list_legs(&Transaction::decode(&first.record.transaction.0)?.body.instruction);
+    let legs = match Transaction::decode(&first.record.transaction.0)?.body.instruction {
+        // An acceptance signs no amount.
+        Instruction::AcceptHold { from, to, .. } => {
+            vec![Leg { from, to, amount: first.amount.unsigned_abs() as u64 }]
+        }
+        instruction => super::terms::list_legs(&instruction),
+    };
     for posting in postings {
         let Some(other_account) = posting.other_account else { continue };
         let is_match = |leg: &Leg| {

@@ -9,7 +9,7 @@ use mesa_types::{AssetId, Envelope, Instruction, Leg, Slot};
 use serde_json::json;
 
 use super::catalog::{Catalog, read_verified_accounts};
-use super::format::{escape_for_terminal, format_table};
+use super::format::{escape_for_terminal, format_table, format_time};
 use crate::output::OutputFormat;
 
 /// Returns the single transfer that equals the payment at `payment_index` of a `transfer_batch`.
@@ -95,7 +95,10 @@ async fn describe_terms_with(
 /// Returns the amounts that `instruction` pays or reserves between two accounts.
 pub fn list_legs(instruction: &Instruction) -> Vec<Leg> {
     match *instruction {
-        Instruction::Transfer { leg, .. } | Instruction::PlaceHold { leg, .. } => vec![leg],
+        Instruction::Transfer { leg, .. }
+        | Instruction::PlaceHold { leg, .. }
+        | Instruction::PlaceTimedHold { leg, .. }
+        | Instruction::RequestAcceptance { leg, .. } => vec![leg],
         Instruction::Settle { ref legs, .. } => legs.to_vec(),
         Instruction::TransferBatch { from, ref payments } => {
             payments.iter().map(|payment| payment.to_leg(from)).collect()
@@ -104,6 +107,7 @@ pub fn list_legs(instruction: &Instruction) -> Vec<Leg> {
         Instruction::CaptureHold { from, to, amount, .. }
         | Instruction::CaptureHoldPart { from, to, amount, .. }
         | Instruction::ExtendHold { from, to, added_amount: amount, .. }
+        | Instruction::ExtendTimedHold { from, to, added_amount: amount, .. }
         | Instruction::CaptureHoldWithReference { from, to, amount, .. } => vec![Leg { from, to, amount }],
         _ => Vec::new(),
     }
@@ -140,6 +144,13 @@ async fn describe_instruction(
         CaptureHoldPart { hold_id, .. } => format!("capture part of hold {hold_id}, and keep the rest held"),
         ExtendHold { hold_id, expiry_slot, .. } => {
             format!("add to hold {hold_id}, and keep it at least until slot {expiry_slot}")
+        }
+        PlaceTimedHold { deadline_ms, .. } => format!("place a hold until {}", format_time(deadline_ms)),
+        RequestAcceptance { deadline_ms, .. } => {
+            format!("place a hold that awaits acceptance until {}", format_time(deadline_ms))
+        }
+        ExtendTimedHold { hold_id, deadline_ms, .. } => {
+            format!("add to hold {hold_id}, and keep it at least until {}", format_time(deadline_ms))
         }
         SetMarketStatus { market, is_cancel_only } => {
             format!(

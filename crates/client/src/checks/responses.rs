@@ -162,6 +162,9 @@ pub(crate) fn check_response<M: Method>(
         }),
         GetHold => |&GetHold { from: account, hold_id: id }, state| {
             require!(state.hold.is_none_or(|hold| (hold.from, hold.hold_id) == (account, id)), "{state:?} is another hold");
+            check_records(chain_id, context, &state.placement, true, |record| record.receipt.events.iter().any(|event| {
+                matches!(*event, EventInfo::HoldPlaced { from, hold_id, .. } | EventInfo::TimedHoldPlaced { from, hold_id, .. } if (from, hold_id) == (account, id))
+            }))?;
             check_records(chain_id, context, &state.ending, true, |record| record.receipt.events.iter().any(|event| {
                 matches!(*event, EventInfo::HoldClosed { from, hold_id, .. } if (from, hold_id) == (account, id))
             }))

@@ -81,6 +81,7 @@ impl TestChain {
     pub fn start(configure: fn(&mut StateTables), fault: StoreFault) -> Self {
         let mut chain = Chain::new(PROFILE.wallet_count, configure);
         chain.rules_version = RuleSet::MAX_VERSION;
+        chain.rules_version = RuleSet::MAX_VERSION;
         let genesis = Genesis {
             version: 1,
             rules_version: None,
@@ -192,6 +193,7 @@ impl Drop for TestChain {
 impl Producer {
     /// Runs a random child of the tip on both executors.
     fn execute_block(&mut self) -> ExecutedBlock {
+        self.chain.time_ms = 1000 * (self.chain.height + 1);
         self.chain.time_ms = 1000 * (self.chain.height + 1);
         let entry_count = self.random.random_range(0..12);
         let entries = Generator::new(&mut self.random, PROFILE, &self.chain).generate_entries(entry_count);

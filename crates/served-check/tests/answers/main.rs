@@ -244,6 +244,8 @@ fn an_omission_in_a_search_is_reported() {
         ("getHold", "/result/value/ending", Value::Null),
         ("getPayments", "/result/value/0/status", "not_found".into()),
         ("getPaymentRecords", "/result/value/records", "".into()),
+        ("getPayments", "/result/value/0/status", "not_found".into()),
+        ("getPaymentRecords", "/result/value/records", "".into()),
     ];
     for (method, pointer, replacement) in omissions {
         let (chain, start_time) = (TestChain::start(|_| {}, |_| {}), Instant::now());

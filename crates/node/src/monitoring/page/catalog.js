@@ -87,8 +87,9 @@ export class Catalog {
     this.latestBlock ??= (await this.fetchResponse("getBlock", { height: this.height })).result?.value;
   }
 
-  // The time is an estimate, because slots take longer while leaders time out.
-  formatExpiry({ expirySlot }) {
+  // The time of a slot is an estimate, because slots take longer while leaders time out.
+  formatExpiry({ expirySlot, deadlineMs }) {
+    if (deadlineMs !== undefined) return formatTime({ timestampMs: deadlineMs });
     const text = `slot ${formatInteger(expirySlot)}`;
     if (!this.latestBlock) return text;
     const { slot, timestampMs } = this.latestBlock;

@@ -3,8 +3,9 @@
 const MAX_HISTORY_PAGES = 10;
 const HISTORY_PAGE_SIZE = 100;
 
+// `hold_placed` and `hold_changed` also select those of a timed hold.
 export function listEvents(record, ...types) {
-  return record.receipt.events.filter((event) => types.includes(event.type));
+  return record.receipt.events.filter((event) => types.includes(event.type.replace(/^timed_/, "")));
 }
 
 // Returns the `hold_changed` or `hold_closed` event of the hold that `placed` names, if `record` has one.

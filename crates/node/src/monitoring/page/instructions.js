@@ -1,13 +1,15 @@
 // Reads what a signed transaction asked for (specification, section 3). A failed one has no events that tell.
 
-const LATEST_VERSION = 4;
+const LATEST_VERSION = 6;
 const COSIGNERS_OFFSET = 33;
 const LIST_ITEM_BYTES = [4, 5, 5];
 const SIDES = ["buy", "sell"];
 // A transaction with one of these codes has applied, or has failed before its instruction ran.
 const CODES_WITHOUT_FAILED_ITEM = ["applied", "approval_required", "invalid_fee_account", "insufficient_fee_funds", "undeclared_resource"];
+// These come from the check of a payment id, which precedes the instruction.
+const ID_CHECK_CODES = ["duplicate_payment", "payment_conflict", "payment_cancelled", "earlier_failure", "position_evicted", "invalid_position", "no_payment_log"];
 const CAPTURE_WITHOUT_REFERENCE_TAG = 16;
-const EXPIRING_ORDER_TAG = 28;
+const EXPIRING_ORDER_TAGS = [28, 39];
 // By tag.
 const KINDS = [
   "no operation",
@@ -47,11 +49,26 @@ const KINDS = [
   "hold extension",
   "hold capture",
   "market status change",
+  "hold",
+  "hold extension",
+  "order",
+  "scheduled cancellation",
+  "acceptance request",
+  "hold acceptance",
+  "hold rejection",
+  "acceptance policy change",
+  "payment log reservation",
+  "payment log release",
+  "payment cancellation",
+  "payment import",
+  "capacity change",
+  "registrar change",
+  "opening restriction",
 ];
 
 // Returns the index of the settlement's leg or the atomic batch's instruction that failed, or null.
 export function getFailedIndex({ code, index }) {
-  return CODES_WITHOUT_FAILED_ITEM.includes(code) ? null : index;
+  return [...CODES_WITHOUT_FAILED_ITEM, ...ID_CHECK_CODES].includes(code) ? null : index;
 }
 
 class ByteReader {
@@ -105,7 +122,12 @@ function readFields(reader, tag) {
     case "settlement":
       return { legs: reader.readList(() => reader.readLeg()), reference: reader.readReference() };
     case "hold":
-      return { legs: [reader.readLeg()], expirySlot: reader.readInteger(8), reference: reader.readReference() };
+    case "acceptance request":
+      return { legs: [reader.readLeg()], expiry: reader.readInteger(8), reference: reader.readReference() };
+    case "hold acceptance":
+      // The hold's key and its terms hash precede the reference.
+      reader.readBytes(36);
+      return { reference: reader.readReference() };
     case "hold capture":
       return { legs: [readHoldLeg()], reference: tag === CAPTURE_WITHOUT_REFERENCE_TAG ? "" : reader.readReference() };
     case "hold extension":
@@ -121,8 +143,8 @@ function readFields(reader, tag) {
     case "order": {
       const [market, quotes] = [reader.readId(), [readQuote()]];
       reader.readBytes(2);
-      // An expiry slot follows, or the funding, which has two accounts unless its tag is 0.
-      if (tag === EXPIRING_ORDER_TAG || reader.readByte()) reader.readBytes(8);
+      // An expiry follows, or the funding, which has two accounts unless its tag is 0.
+      if (EXPIRING_ORDER_TAGS.includes(tag) || reader.readByte()) reader.readBytes(8);
       return { market, quotes };
     }
     case "order cancellation":
@@ -184,8 +206,8 @@ export function decodeInstruction({ transaction, receipt }) {
     return { kind, isBatch: true, parts, itemName: "instruction", itemCount: parts.length };
   }
   const part = readPart(reader, tag);
-  // A void moves no funds, but its hold has the parties and the amount.
-  if (kind === "hold void") part.legs = events.filter(({ type }) => type === "hold_closed");
+  // These sign no amount, but their hold has the parties and the amount.
+  if (["hold void", "hold acceptance", "hold rejection"].includes(kind)) part.legs = events.filter(({ type }) => type === "hold_closed");
   if (kind !== "settlement") return buildSingle(part);
   const legs = part.legs.map((leg, index) => ({ ...leg, hasFailed: index === failedIndex }));
   return { ...buildSingle({ ...part, legs }), itemName: "leg", itemCount: legs.length };

@@ -165,7 +165,7 @@ export const QUERIES = {
   },
   async wallet(catalog, text) {
     const wallet = await catalog.resolveWallet(text);
-    const { accounts, nonce, key, policy } = await catalog.callMethod("getWallet", { wallet });
+    const { accounts, nonce, key, policy, requiresAcceptance } = await catalog.callMethod("getWallet", { wallet });
     const [balances, guardians] = [await createBalances(catalog, accounts, { hasHistoryLinks: true }), policy?.guardians ?? []];
     await catalog.loadNames([], guardians);
     const rule = policy ? `any ${policy.threshold} can replace the key${policy.requiresApproval ? " and must cosign" : ""}` : "none";
@@ -173,7 +173,8 @@ export const QUERIES = {
     const row = [...codes, `${nonce}`, createLines([...guardians.map((id) => catalog.createWalletLink(id, "")), rule])];
     const seats = await Promise.all(catalog.markets.map((market) => createSeatDetails(catalog, market, wallet)));
     const trades = await createRecordList(catalog, "Trades", "getFills", { wallet }, (records) => createTradeTable(records, catalog, wallet));
-    return [createTable(["Address", "Key", "Next nonce", "Guardians"], [row]), ...balances, ...seats.flat(), ...trades];
+    const notes = requiresAcceptance ? [createElement("p", {}, "Payments from other wallets need this wallet's acceptance.")] : [];
+    return [createTable(["Address", "Key", "Next nonce", "Guardians"], [row]), ...notes, ...balances, ...seats.flat(), ...trades];
   },
   async key(catalog, text) {
     const key = parseHexadecimal("public key", text);

@@ -6,6 +6,7 @@ import { findHoldEvent, listEvents, loadHoldState } from "./holds.js";
 import { decodeInstruction, getFailedIndex } from "./instructions.js";
 
 const MAX_LISTED_EVENTS = 100;
+const FIRST_PAYMENT_HOLD_ID = 2 ** 51;
 
 // Returns `records` with their instructions and the present state of the holds that they placed.
 // The payments of a payment batch are independent, so it keeps only those that pass `isRelevant`, unless none does.
@@ -65,7 +66,8 @@ function createCodeText(code, suffix = "") {
 // Returns the result of the whole transaction. `record` must have all of its parts.
 function createResult(record) {
   const failureCount = listEvents(record, "payment_failed").length;
-  if (failureCount) return createElement("span", { className: "bad" }, `${failureCount} of ${record.parts.length} payments failed`);
+  const itemCount = record.isBatch ? record.parts.length : failureCount + listEvents(record, "payment_recorded").length;
+  if (failureCount) return createElement("span", { className: "bad" }, `${failureCount} of ${itemCount} payments failed`);
   const skippedCount = listEvents(record, "order_cancelled").filter(({ quantity }) => quantity === "0").length;
   if (skippedCount) return createElement("span", { className: "warning" }, `applied, skipped quotes: ${skippedCount}`);
   const index = getFailedIndex(record.receipt);
@@ -82,7 +84,7 @@ function describePlacedAmount({ hold, error }, leg, catalog) {
 function createLegAmount(record, catalog, part, leg, defaultNote) {
   const failureNote = part.code !== "applied" && `not moved${leg.hasFailed ? ", this leg failed" : ""}`;
   const placementNote = record.holdState && describePlacedAmount(record.holdState, leg, catalog);
-  const note = failureNote || placementNote || { "hold void": "released", "hold extension": "added to the hold" }[part.kind] || defaultNote;
+  const note = failureNote || placementNote || { "hold void": "released", "hold rejection": "released", "hold extension": "added to the hold" }[part.kind] || defaultNote;
   const text = catalog.formatFunds(leg.amount, leg.from ?? leg.to) + (note ? ` (${note})` : "");
   return createElement("span", { className: leg.hasFailed ? "bad" : note ? "muted" : "" }, text);
 }
@@ -168,8 +170,10 @@ export function createRecordDetails(record, catalog) {
     ...describeFills(record, catalog, record.wallet, part.events).map((text) => ["Fill", [`wallet ${record.wallet} ${text}`]]),
     ...listEvents(record, "account_frozen").map(({ account }) => ["Account", [createLink("account", account), " of ", catalog.createOwnerLink(account)]]),
     ...listEvents(record, "fee").map((fee) => ["Fee", createFee(fee)]),
+    ...(record.isBatch ? [] : listEvents(record, "payment_recorded")).map(({ paymentId }) => ["Payment id", [createElement("code", {}, paymentId)]]),
+    ...listEvents(record, "hold_rejected").map(({ reason }) => ["Reason", [reason]]),
     ...(part.reference ? [["Reference", [createReference(part.reference)]]] : []),
-    ["Sender", [catalog.createWalletLink(record.wallet), `, nonce ${record.nonce}`]],
+    ["Sender", [catalog.createWalletLink(record.wallet), `, ${record.sequence ? "temporary " : ""}nonce ${record.nonce}`]],
     ["Time", [formatTime(record)]],
     ["Finality", [createFinality(record), ` in slot ${formatInteger(record.slot)}`]],
   ];
@@ -234,8 +238,11 @@ export function createRecordTable(records, catalog, account) {
   return createTable(["Transaction", "Type", ...lineHeadings, ...balanceHeadings, "Result", "Reference"], records.map(listCells));
 }
 
-// Returns the record that placed `hold`, or null if this validator's history lacks it. A hold's id is that nonce.
+// Returns the record that placed `hold`, or null if this validator's history lacks it. A lower id is that nonce.
 async function findPlacement(catalog, hold) {
+  if (hold.holdId >= FIRST_PAYMENT_HOLD_ID) {
+    return (await catalog.callMethod("getHold", { from: hold.from, holdId: hold.holdId }).catch(() => null))?.placement ?? null;
+  }
   const params = { wallet: catalog.accounts.get(hold.from).wallet, nonce: hold.holdId };
   const record = await catalog.callMethod("getTransactionByNonce", params).catch(() => null);
   return record && listEvents(record, "hold_placed").some(({ from }) => from === hold.from) ? record : null;
