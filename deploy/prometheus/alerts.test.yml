@@ -208,3 +208,26 @@ tests:
       - { series: 'mesa_state{job="mesa",state="halted"}', values: 1x60 }
     promql_expr_test:
       - { expr: 'count(ALERTS{alertname="MesaHalted"})', eval_time: 5m, exp_samples: [{ value: 1 }] }
+
+  - name: a table that is nearly full or grows fast raises one alert for the network
+    interval: 5m
+    input_series:
+      - { series: 'mesa_state_records{instance="a",table="wallets"}', values: 200000000x320 }
+      - { series: 'mesa_state_capacity{instance="a",table="wallets"}', values: 220000000x320 }
+      - { series: 'mesa_state_records{instance="a",table="accounts"}', values: 0+100x320 }
+      - { series: 'mesa_state_capacity{instance="a",table="accounts"}', values: 319000x320 }
+      - { series: 'mesa_state_records{instance="a",table="seats"}', values: 96x320 }
+      - { series: 'mesa_state_capacity{instance="a",table="seats"}', values: 100x320 }
+      - { series: 'mesa_state_records{instance="b",table="seats"}', values: 96x320 }
+      - { series: 'mesa_state_capacity{instance="b",table="seats"}', values: 100x320 }
+    alert_rule_test:
+      - alertname: MesaCapacityLow
+        eval_time: 26h
+        exp_alerts:
+          - exp_labels: { severity: warning, table: seats }
+            exp_annotations: { summary: "The table seats has used 96% of its capacity." }
+      - alertname: MesaCapacityFullWithinAMonth
+        eval_time: 26h
+        exp_alerts:
+          - exp_labels: { severity: warning, table: accounts }
+            exp_annotations: { summary: "The table accounts will reach its capacity in 10 days." }

@@ -116,6 +116,19 @@ groups:
         annotations:
           summary: "The mempool of {{ $labels.instance }} is over 90% full."
 
+      - alert: MesaCapacityLow
+        expr: max by (table) (mesa_state_records / mesa_state_capacity) >= 0.95
+        labels: { severity: warning }
+        annotations:
+          summary: 'The table {{ $labels.table }} has used {{ $value | humanizePercentage }} of its capacity.'
+
+      - alert: MesaCapacityFullWithinAMonth
+        expr: min by (table) ((mesa_state_capacity - mesa_state_records) / (mesa_state_records - mesa_state_records offset 1d > 0)) < 30
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: 'The table {{ $labels.table }} will reach its capacity in {{ $value | printf "%.0f" }} days.'
+
       - alert: MesaDiskFullWithinAWeek
         expr: mesa_disk_available_bytes / (86400 * mesa_disk_growth_bytes_per_second) < 7
         for: 15m

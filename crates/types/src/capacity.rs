@@ -31,6 +31,18 @@ impl Capacity {
         max_seats: 1 << 24,
     };
 
+    /// Lists each value with the name of its table.
+    pub fn list_values(&self) -> [(&'static str, u32); 6] {
+        [
+            ("wallets", self.max_wallets),
+            ("accounts", self.max_accounts),
+            ("policies", self.max_policies),
+            ("payment_logs", self.max_payment_logs),
+            ("payment_pages", self.max_payment_pages),
+            ("seats", self.max_seats),
+        ]
+    }
+
     /// Whether `approve_capacity` accepts each value.
     pub fn is_in_range(&self) -> bool {
         self.max_payment_pages <= MAX_PAYMENT_PAGES

@@ -1,5 +1,6 @@
-//! `mesa admin`: sends an operator request to a validator on this machine, or changes the validator set.
+//! `mesa admin`: sends an operator request to a validator on this machine, or changes the validator set or the capacities.
 
+mod capacity;
 mod change_checks;
 mod change_file;
 mod change_report;
@@ -36,6 +37,8 @@ enum Operation {
     },
     #[command(flatten)]
     Change(Box<changes::Operation>),
+    /// Show or change the limits on wallets, accounts and other records, and who may open them.
+    Capacity(Box<capacity::Arguments>),
     /// Activate a fault.
     #[cfg(feature = "fault-injection")]
     InjectFault {
@@ -53,6 +56,9 @@ enum Operation {
 pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result<()> {
     let request = match arguments.operation {
         Operation::Change(operation) => return crate::wallet::run_future(operation.run_operation(output)),
+        Operation::Capacity(arguments) => {
+            return crate::wallet::run_future(capacity::run_command(*arguments, output));
+        }
         Operation::EnableParallel => AdminRequest::EnableParallel,
         Operation::ApproveRules { version, allow_outdated } => {
             AdminRequest::ApproveRules { version, allows_outdated: allow_outdated }

@@ -1,6 +1,7 @@
 //! Sponsors, guardians and freezing.
 
 mod approvals;
+mod capacity;
 
 use crate::list_code_blocks;
 use crate::shell::Shell;

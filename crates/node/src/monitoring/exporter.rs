@@ -64,7 +64,14 @@ pub(super) fn encode_metrics(node: &dyn MonitoredNode) -> String {
     let states = NodeState::ALL.map(|candidate| (candidate.get_name(), build_flag(candidate == state)));
     scrape.add_family("state", "1 for the state that /health/ready reports", "state", states);
     // A family's samples must be adjacent, and a validator continues the last one, `slot`.
-    for collect in [collect_process, collect_storage, collect_history_store, collect_rpc, collect_positions] {
+    for collect in [
+        collect_process,
+        collect_storage,
+        collect_capacities,
+        collect_history_store,
+        collect_rpc,
+        collect_positions,
+    ] {
         collect(node.get_sources(), &mut scrape);
     }
     node.collect_metrics(&mut scrape);
@@ -108,6 +115,18 @@ fn collect_positions(sources: &MetricSources, scrape: &mut Scrape) {
 }
 
 /// Without a history store, each value is 0.
+fn collect_capacities(sources: &MetricSources, scrape: &mut Scrape) {
+    let state = sources.store.read_state(ReadLevel::Confirmed);
+    let families = [
+        ("state_records", "What a table uses of its capacity", state.compute_used_capacity()),
+        ("state_capacity", "The capacity that the validators have set", state.get_limits().capacity),
+    ];
+    for (name, help, capacity) in families {
+        let gauges = capacity.list_values().map(|(table, value)| (table, ConstGauge::new(u64::from(value))));
+        scrape.add_family(name, help, "table", gauges);
+    }
+}
+
 fn collect_history_store(sources: &MetricSources, scrape: &mut Scrape) {
     let (status, position) =
         (sources.store.get_history_store_status(), sources.store.get_position(ReadLevel::Finalized));

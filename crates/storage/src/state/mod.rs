@@ -7,6 +7,7 @@ mod indexes;
 pub(crate) mod pins;
 pub(crate) mod table;
 mod table_index;
+mod usage;
 pub(crate) mod view;
 
 use std::sync::Arc;

@@ -199,7 +199,10 @@ pub(super) fn get_record<'a, R: Record>(
     deltas.find_map(|delta| delta.get(index)).copied().or_else(|| base.get_record(index as usize))
 }
 
-fn count_records<'a, R: Record>(base: &Table<R>, deltas: impl Iterator<Item = &'a TableDelta<R>>) -> usize {
+pub(super) fn count_records<'a, R: Record>(
+    base: &Table<R>,
+    deltas: impl Iterator<Item = &'a TableDelta<R>>,
+) -> usize {
     let lengths = deltas.filter_map(|delta| delta.0.last()).map(|entry| entry.0 as usize + 1);
     lengths.fold(base.get_length(), usize::max)
 }

@@ -68,24 +68,38 @@ pub struct ChangeFile {
     pub approval: Option<Approval>,
 }
 
+/// Reads a proposal whose version and chain `get_header` returns, and checks both.
+pub fn read_proposal<T: serde::de::DeserializeOwned>(
+    path: &Path,
+    chain_id: ChainId,
+    get_header: impl Fn(&T) -> (u32, ChainId),
+) -> anyhow::Result<T> {
+    let read_file = || {
+        let file = serde_json::from_str(&UTF_8.decode(&std::fs::read(path)?).0)?;
+        let (version, actual_chain_id) = get_header(&file);
+        ensure!(version == FILE_VERSION, "its version is {version}, expected {FILE_VERSION}");
+        ensure!(actual_chain_id == chain_id, "it is for chain {actual_chain_id}, expected {chain_id}");
+        Ok(file)
+    };
+    read_file().with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// An existing file is never overwritten.
+pub fn write_proposal(path: &Path, proposal: &impl Serialize) -> anyhow::Result<()> {
+    let text = serde_json::to_string_pretty(proposal)? + "\n";
+    let result = mesa_files::create_file(path, text.as_bytes(), mesa_files::DEFAULT_MODE);
+    result.with_context(|| format!("cannot create {}", path.display()))?;
+    eprintln!("Wrote {}", path.display());
+    Ok(())
+}
+
 impl ChangeFile {
     pub fn read_json(path: &Path, chain_id: ChainId) -> anyhow::Result<Self> {
-        let read_file = || {
-            let file: Self = serde_json::from_str(&UTF_8.decode(&std::fs::read(path)?).0)?;
-            ensure!(file.version == FILE_VERSION, "its version is {}, expected {FILE_VERSION}", file.version);
-            ensure!(file.chain_id == chain_id, "it is for chain {}, expected {chain_id}", file.chain_id);
-            Ok(file)
-        };
-        read_file().with_context(|| format!("cannot read {}", path.display()))
+        read_proposal(path, chain_id, |file: &Self| (file.version, file.chain_id))
     }
 
-    /// An existing file is never overwritten.
     pub fn write_json(&self, path: &Path) -> anyhow::Result<()> {
-        let text = serde_json::to_string_pretty(self)? + "\n";
-        let result = mesa_files::create_file(path, text.as_bytes(), mesa_files::DEFAULT_MODE);
-        result.with_context(|| format!("cannot create {}", path.display()))?;
-        eprintln!("Wrote {}", path.display());
-        Ok(())
+        write_proposal(path, self)
     }
 
     pub fn to_change(&self) -> anyhow::Result<ValidatorChange> {

@@ -111,17 +111,17 @@ fn parse_assignment<T: FromStr<Err: Display>>(text: &str) -> Result<(ValidatorId
 }
 
 /// The finalized validators, with the latest set as its proofs show it.
-struct SetState {
-    client: Client,
-    slot: Slot,
+pub(super) struct SetState {
+    pub client: Client,
+    pub slot: Slot,
     validators: Validators,
-    latest: Arc<Committee>,
+    pub latest: Arc<Committee>,
     /// The proven minimum fee of `latest`.
     min_fee: u64,
 }
 
 impl SetState {
-    async fn read_from(client: Client) -> anyhow::Result<Self> {
+    pub async fn read_from(client: Client) -> anyhow::Result<Self> {
         let response = client.read(&GetValidators {}, ReadOptions::FINALIZED).await?;
         let latest = client.refresh_sets().await?;
         let (actual, expected) =
@@ -132,6 +132,12 @@ impl SetState {
         );
         let min_fee = if actual > 0 { latest.get_set().min_fee } else { client.read_min_fee().await? };
         Ok(Self { client, slot: response.context.slot, validators: response.value, latest, min_fee })
+    }
+
+    /// Lists the current validators whose submitted approval has `digest`.
+    pub fn list_approvers(&self, digest: Hash) -> Vec<ValidatorId> {
+        let members = self.validators.current.members.iter();
+        members.filter(|member| member.approval == Some(digest)).map(|member| member.id).collect()
     }
 
     fn build_report(&self, change: &ValidatorChange) -> anyhow::Result<ChangeReport> {
@@ -148,7 +154,7 @@ impl SetState {
         Ok(ChangeReport {
             digest,
             delay_ms: u64::from(change.delay_windows) * self.get_window_ms(),
-            approvers: approvers.clone().map(|member| member.id).collect(),
+            approvers: self.list_approvers(digest),
             approving_stake: approvers.map(|member| member.stake).sum(),
             quorum_stake: self.latest.get_quorum_stake(),
             previous: SetInfo { min_fee: self.min_fee, ..SetInfo::new(self.latest.get_set(), &[]) },
