@@ -12,7 +12,7 @@ use crate::{BlockId, ChainId, Hash, ReceiptList, Slot, StateDelta};
 /// The rules version of the genesis block, and the lowest one that a header can have.
 pub const FIRST_RULES_VERSION: u8 = 1;
 /// The latest rules version that nodes run. The executors implement up to [`crate::RuleSet::MAX_VERSION`].
-pub const LATEST_RULES_VERSION: u8 = 6;
+pub const LATEST_RULES_VERSION: u8 = 7;
 /// The highest rules version that this build acks and executes. A header with a higher one still decodes.
 pub const MAX_SUPPORTED_RULES_VERSION: u8 = LATEST_RULES_VERSION;
 /// The maximum payload length. A genesis may set a lower one.

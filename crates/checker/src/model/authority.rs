@@ -1,6 +1,6 @@
 //! Who authorizes a transaction, guardians, and freezing.
 
-use mesa_api::{AccountInfo, EventInfo};
+use mesa_api::{AccountInfo, EventInfo, PolicyInfo};
 use mesa_types::{AccountId, AssetId, Code, PublicKey, TransactionBody, WalletId};
 
 use super::{State, require_condition};
@@ -24,6 +24,20 @@ impl State {
                 || self.is_approved(body, wallet)
         };
         require_condition(body.iter_signers().all(is_permitted), Code::ApprovalRequired)
+    }
+
+    pub(super) fn set_policy(&mut self, wallet: WalletId, policy: PolicyInfo) {
+        let new = policy.guardians.clone();
+        let old = self.policies.insert(wallet, policy).map_or(Vec::new(), |policy| policy.guardians);
+        for (guardians, others, is_added) in [(&old, &new, false), (&new, &old, true)] {
+            let changed =
+                guardians.iter().filter(|guardian| self.rules_version >= 7 && !others.contains(guardian));
+            self.events.extend(changed.map(|&guardian| EventInfo::GuardiansChanged {
+                wallet,
+                guardian,
+                is_added,
+            }));
+        }
     }
 
     pub(super) fn replace_key(&mut self, wallet: WalletId, key: PublicKey) {

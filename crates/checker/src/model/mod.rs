@@ -28,7 +28,7 @@ pub use self::orders::NewOrder;
 use crate::history::Header;
 
 /// The highest rules version that the model implements. It omits the hold fee, which needs 262,144 live holds.
-pub const MAX_MODEL_RULES_VERSION: u8 = 6;
+pub const MAX_MODEL_RULES_VERSION: u8 = 7;
 
 /// A failure code and the index of the failing leg or quote.
 struct Failure(Code, u16);
@@ -210,7 +210,7 @@ impl State {
             Instruction::RecoverWallet { wallet, key } => self.recover_wallet(body, wallet, key)?,
             Instruction::SetGuardians { ref guardians, threshold, requires_approval } => {
                 let policy = PolicyInfo { guardians: guardians.to_vec(), threshold, requires_approval };
-                self.policies.insert(sender, policy);
+                self.set_policy(sender, policy);
             }
             Instruction::FreezeAccount { account, is_frozen, .. } => {
                 self.freeze_account(body, account, is_frozen)?

@@ -82,9 +82,10 @@ impl State {
         key: (AccountId, AccountId, u64),
     ) -> Result<usize, Code> {
         let index = self.holds.iter().position(|hold| (hold.from, hold.to, hold.hold_id) == key);
-        let (index, payee) = (index.ok_or(Code::UnknownHold)?, self.get_account(key.1)?.wallet);
-        require_condition(is_signer(body, payee), Code::NotAuthorized)?;
-        Ok(index)
+        require_condition(index.is_some() || self.rules_version >= 7, Code::UnknownHold)?;
+        let is_authorized = self.find_account(key.1).is_some_and(|payee| is_signer(body, payee.wallet));
+        require_condition(is_authorized, Code::NotAuthorized)?;
+        index.ok_or(Code::UnknownHold)
     }
 
     pub(super) fn capture_hold(&mut self, index: usize, amount: u64, slot: Slot) -> Result<(), Code> {

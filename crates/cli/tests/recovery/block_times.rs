@@ -1,5 +1,7 @@
 //! A payment that waits for the end of an outage is not dated at its start, and a forger does not set block times.
 
+mod deadlines;
+
 use std::time::{Duration, SystemTime};
 
 use mesa_client::api::Commitment;

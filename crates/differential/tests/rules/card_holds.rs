@@ -73,15 +73,13 @@ fn from_version_7_a_code_does_not_tell_other_wallets_whether_a_hold_exists() {
 }
 
 #[test]
-#[should_panic(expected = "UnknownHold")]
-fn known_issue_code_reveals_another_wallets_hold() {
+fn under_the_nodes_rules_no_code_reveals_another_wallets_hold() {
     let mut pair = start_pair_under(LATEST_RULES_VERSION, |_| {});
     assert_codes(&mut pair, [(3, build_capture(1), Code::NotAuthorized)]);
 }
 
 #[test]
-#[should_panic(expected = "Malformed")]
-fn known_issue_nodes_accept_no_deadline_in_block_time() {
+fn the_nodes_rules_have_deadlines_in_block_time() {
     let mut pair = start_pair_under(LATEST_RULES_VERSION, |_| {});
     let leg = Leg { from: get_account(1, 1), to: get_account(2, 1), amount: 1 };
     let instruction = Instruction::PlaceTimedHold { leg, deadline_ms: 0, reference: Reference::default() };

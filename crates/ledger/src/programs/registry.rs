@@ -194,12 +194,14 @@ impl Context<'_> {
 mod tests {
     use super::*;
 
-    /// Each record costs one minimum fee, and a validator has several copies of it.
+    /// Each record costs one minimum fee, so only the capacity bounds the tables.
     #[test]
-    #[should_panic(expected = "the full tables take")]
-    fn known_issue_full_wallet_and_account_tables_exceed_64_gib() {
-        let record_bytes = size_of::<Wallet>() + size_of::<Account>();
-        let table_gib = (MAX_TABLE_RECORDS as usize * record_bytes) >> 30;
-        assert!(table_gib <= 64, "the full tables take {table_gib} GiB");
+    fn full_wallet_and_account_tables_fit_in_32_gib() {
+        use mesa_types::{RuleSet, block::LATEST_RULES_VERSION, capacity::Capacity};
+        assert!(RuleSet::from_version(LATEST_RULES_VERSION).has_capacities);
+        let Capacity { max_wallets, max_accounts, .. } = Capacity::DEFAULT;
+        let table_gib =
+            (max_wallets as usize * size_of::<Wallet>() + max_accounts as usize * size_of::<Account>()) >> 30;
+        assert!(table_gib < 32, "the full tables take {table_gib} GiB");
     }
 }
