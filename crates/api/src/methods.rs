@@ -123,6 +123,10 @@ define_methods! {
         /// Lets a validator that lags report these outcomes before its own state includes their block.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         pub early_outcomes: bool,
+        /// Makes a gateway only watch these transactions, which were submitted to another node. It reports those that
+        /// execute within a second, and refuses the others with `timeout`.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        pub is_standby: bool,
     } -> ();
 
     /// Starts `subscription` notifications. WebSocket only.

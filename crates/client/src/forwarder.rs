@@ -10,7 +10,7 @@ use mesa_api::limits::MAX_BATCH_TRANSACTIONS;
 use mesa_api::{BlockOutcomes, ErrorCode, Refusals, RpcError, Watermark};
 use mesa_crypto::SigningKey;
 use mesa_types::transaction::MAX_TRANSACTION_BYTES;
-use mesa_types::{ChainId, Slot, WalletId};
+use mesa_types::{ChainId, Slot, TransactionSummary, WalletId};
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
@@ -50,6 +50,9 @@ pub struct ForwarderOptions {
     pub early_outcomes: bool,
     /// See [`Router::hedges_refusals`].
     pub hedges_refusals: bool,
+    /// Whether a second near gateway gets a standby copy of each transaction, and also reports its outcome. A pause of
+    /// either gateway then delays no outcome. Validators get no such copies.
+    pub uses_standby: bool,
     /// See [`Selector::max_preferred_count`](crate::routing::Selector::max_preferred_count).
     pub max_preferred_count: Option<NonZeroUsize>,
 }
@@ -63,6 +66,7 @@ impl Default for ForwarderOptions {
             send_interval: Duration::from_millis(1),
             early_outcomes: false,
             hedges_refusals: false,
+            uses_standby: true,
             max_preferred_count: None,
         }
     }
@@ -128,11 +132,18 @@ struct Shared {
     event_signal: Notify,
 }
 
+#[derive(Clone, Copy)]
+struct SentCopy {
+    key: TransactionKey,
+    tag: u64,
+    is_standby: bool,
+}
+
 struct State {
     /// The payloads are the tag and the encoding.
     router: Router<(u64, Bytes)>,
-    /// Per validator, the key and the tag of each sequence number that awaits a report.
-    copies: Vec<FxHashMap<u64, (TransactionKey, u64)>>,
+    /// Per validator, the sequence numbers that await a report.
+    copies: Vec<FxHashMap<u64, SentCopy>>,
     events: Vec<ForwarderEvent>,
     finalized_height: u64,
     /// Time after this, and before the next tick, is a pause of this process.
@@ -191,7 +202,10 @@ impl Forwarder {
     /// Queues the signed transaction `bytes`, whose events will carry `tag`. It does not block, and fails with
     /// `malformed` or, at the capacity, with `overloaded`.
     pub fn submit_transaction(&self, tag: u64, bytes: Bytes) -> Result<(), RpcError> {
-        let Some(envelope) = peek_envelope(&bytes).filter(|_| bytes.len() <= MAX_TRANSACTION_BYTES) else {
+        // A transaction of a later version has only the envelope in common.
+        let summary = TransactionSummary::peek(&bytes)
+            .or_else(|| peek_envelope(&bytes).map(TransactionSummary::from_permanent));
+        let Some(summary) = summary.filter(|_| bytes.len() <= MAX_TRANSACTION_BYTES) else {
             let message = format!("the {} bytes are not a transaction", bytes.len());
             return Err(RpcError::new(ErrorCode::Malformed, message));
         };
@@ -199,12 +213,7 @@ impl Forwarder {
         if state.router.get_statistics().pending_count + state.events.len() >= self.0.options.capacity {
             return Err(RpcError::from_full_queue("the forwarding queue", RETRY_AFTER_MS));
         }
-        let index = state.router.submit_transaction(
-            envelope.get_permanent_sequence(),
-            envelope.nonce,
-            (tag, bytes),
-            now,
-        );
+        let index = state.router.submit_transaction(summary.sequence, summary.nonce, (tag, bytes), now);
         drop(state);
         if let Some(index) = index {
             self.0.batch_signals[index].notify_one();
@@ -293,8 +302,16 @@ impl Shared {
                     sender.present_token(&mut receiver, key, *wallet).await?;
                 }
                 sender.set_early_outcomes(self.options.early_outcomes);
+                let has_alternative = self.batch_signals.len() > 1;
+                let accepts_standby =
+                    self.options.uses_standby && has_alternative && sender.check_standby(&mut receiver).await?;
                 was_open = true;
-                self.update_state(|state, now| state.router.handle_connection(index, now));
+                self.update_state(|state, now| {
+                    state.router.handle_connection(index, now);
+                    if accepts_standby {
+                        state.router.enable_standby(index);
+                    }
+                });
                 tokio::select! {
                     result = self.write_batches(index, sender) => result,
                     result = self.read_messages(index, receiver) => result,
@@ -340,13 +357,18 @@ impl Shared {
             let batch = {
                 let (mut state, now) = self.lock_state();
                 let batch = state.router.take_batch(index, MAX_BATCH_TRANSACTIONS, now);
-                let copies = batch.transactions.iter().map(|(key, (tag, _))| (*key, *tag));
-                state.copies[index].extend((next_sequence..).zip(copies));
+                let [primary, standby] = [(&batch.transactions, false), (&batch.standby_copies, true)].map(
+                    |(list, is_standby)| {
+                        list.iter().map(move |&(key, (tag, _))| SentCopy { key, tag, is_standby })
+                    },
+                );
+                state.copies[index].extend((next_sequence..).zip(primary.chain(standby)));
                 batch
             };
-            let transactions = Vec::from_iter(batch.transactions.iter().map(|(_, (_, bytes))| bytes));
-            sender.send_batch(next_sequence, transactions, batch.has_probe).await?;
-            next_sequence += batch.transactions.len() as u64;
+            let lists = [&batch.transactions, &batch.standby_copies]
+                .map(|list| Vec::from_iter(list.iter().map(|(_, (_, bytes))| bytes)));
+            sender.send_batch(next_sequence, lists, batch.has_probe).await?;
+            next_sequence += (batch.transactions.len() + batch.standby_copies.len()) as u64;
             if batch.transactions.len() == MAX_BATCH_TRANSACTIONS {
                 // A backlog must not delay the ticks or the replies.
                 self.batch_signals[index].notify_one();
@@ -390,7 +412,7 @@ impl Shared {
 }
 
 impl State {
-    fn remove_copy(&mut self, index: usize, sequence: u64) -> (TransactionKey, u64) {
+    fn remove_copy(&mut self, index: usize, sequence: u64) -> SentCopy {
         self.copies[index].remove(&sequence).expect("the stream reports only sent numbers, and each once")
     }
 
@@ -408,7 +430,7 @@ impl State {
             .chain(block.superseded.into_iter().map(|sequence| (sequence, StreamEnding::Superseded)))
             .chain(block.expired.into_iter().map(|sequence| (sequence, StreamEnding::Expired)));
         for (sequence, ending) in endings {
-            let (key, tag) = self.remove_copy(endpoint, sequence);
+            let SentCopy { key, tag, .. } = self.remove_copy(endpoint, sequence);
             self.events.push(match self.router.handle_outcome(endpoint, key, now) {
                 true => ForwarderEvent::Ended { tag, endpoint, slot, height, ending },
                 false => ForwarderEvent::Repeated { tag, endpoint, slot, height, ending },
@@ -419,7 +441,9 @@ impl State {
     fn handle_refusals(&mut self, index: usize, Refusals { sequences, error }: Refusals, now: Duration) {
         self.router.get_selector().record_height(index, now, 0);
         for sequence in sequences {
-            let (key, tag) = self.remove_copy(index, sequence);
+            let SentCopy { key, tag, is_standby: false } = self.remove_copy(index, sequence) else {
+                continue;
+            };
             let error = match self.router.handle_refusal(index, key, &error, now) {
                 RefusalAction::Ignore => continue,
                 // Any other error would tell the submitter that the transaction was not admitted.
@@ -455,7 +479,7 @@ mod tests {
             router.handle_disconnection(index, now);
             index = 1 - index;
         }
-        let copies = vec![FxHashMap::from_iter([(0, (key, 7))]); 2];
+        let copies = vec![FxHashMap::from_iter([(0, SentCopy { key, tag: 7, is_standby: false })]); 2];
         let mut state = State { router, copies, events: Vec::new(), finalized_height: 0, tick_deadline: now };
         state.handle_refusals(index, Refusals { sequences: vec![0], error: RpcError::new(code, "") }, now);
         match &state.events[..] {

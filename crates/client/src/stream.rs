@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
+use bytes::Bytes;
 use futures_util::SinkExt;
 use mesa_api::limits::{MAX_BATCH_TRANSACTIONS, MAX_REQUEST_BYTES};
 use mesa_api::methods::{Authenticate, GetChallenge, GetGenesis, StreamTransactions};
@@ -108,7 +109,33 @@ impl StreamSender {
         first_sequence: u64,
         transactions: impl IntoIterator<Item = impl AsRef<[u8]>>,
     ) -> Result<(), ClientError> {
-        self.send_batch(first_sequence, transactions, false).await
+        self.feed_transactions(first_sequence, transactions, false, &mut false).await?;
+        self.flush_messages().await
+    }
+
+    /// Like [`Self::send_transactions`], for transactions that were submitted to another node. A gateway only reports
+    /// those that execute within a second, and refuses the others. A validator ends the stream with an error.
+    pub async fn send_standby_copies(
+        &mut self,
+        first_sequence: u64,
+        transactions: impl IntoIterator<Item = impl AsRef<[u8]>>,
+    ) -> Result<(), ClientError> {
+        self.feed_transactions(first_sequence, transactions, true, &mut false).await?;
+        self.flush_messages().await
+    }
+
+    /// Asks whether the node accepts [`Self::send_standby_copies`], before the first transaction.
+    pub(crate) async fn check_standby(&mut self, receiver: &mut StreamReceiver) -> Result<bool, ClientError> {
+        let method = StreamTransactions {
+            first_sequence: 0,
+            transactions: vec![],
+            early_outcomes: false,
+            is_standby: true,
+        };
+        match call_method(&self.address, &mut self.writer, &mut receiver.reader, method).await {
+            Err(ClientError::Rpc(_)) => Ok(false),
+            result => result.map(|()| true),
+        }
     }
 
     pub(crate) fn check_chain(&self, expected: ChainId) -> Result<(), ClientError> {
@@ -132,17 +159,39 @@ impl StreamSender {
         call_method(address, writer, reader, Authenticate { tokens }).await
     }
 
-    async fn send_text(&mut self, text: String) -> Result<(), ClientError> {
-        let result = self.writer.send(Message::text(text)).await;
+    async fn feed_text(&mut self, text: String) -> Result<(), ClientError> {
+        let result = self.writer.feed(Message::text(text)).await;
         result.map_err(|error| ClientError::from_transport(&self.address, error))
     }
 
-    /// Like [`Self::send_transactions`]. With `has_probe`, the validator sends one [`StreamMessage::Reply`].
+    async fn flush_messages(&mut self) -> Result<(), ClientError> {
+        self.writer.flush().await.map_err(|error| ClientError::from_transport(&self.address, error))
+    }
+
+    /// Sends `transactions` and then `standby_copies` in one write, numbered from `first_sequence`. With `has_probe`, the
+    /// node sends one [`StreamMessage::Reply`].
     pub(crate) async fn send_batch(
         &mut self,
         first_sequence: u64,
-        transactions: impl IntoIterator<Item = impl AsRef<[u8]>>,
+        [transactions, standby_copies]: [Vec<&Bytes>; 2],
         mut has_probe: bool,
+    ) -> Result<(), ClientError> {
+        let standby_sequence = first_sequence + transactions.len() as u64;
+        self.feed_transactions(first_sequence, transactions, false, &mut has_probe).await?;
+        self.feed_transactions(standby_sequence, standby_copies, true, &mut has_probe).await?;
+        if has_probe {
+            self.feed_text(encode_probe()).await?;
+        }
+        self.flush_messages().await
+    }
+
+    /// The first message clears `has_probe`, and requests a reply if it was set.
+    async fn feed_transactions(
+        &mut self,
+        first_sequence: u64,
+        transactions: impl IntoIterator<Item = impl AsRef<[u8]>>,
+        is_standby: bool,
+        has_probe: &mut bool,
     ) -> Result<(), ClientError> {
         let mut transactions = transactions.into_iter().peekable();
         let mut sequence = first_sequence;
@@ -151,8 +200,9 @@ impl StreamSender {
                 String::with_capacity(128 + 256 * transactions.size_hint().0.min(MAX_BATCH_TRANSACTIONS));
             let method = StreamTransactions::NAME;
             let option = if self.early_outcomes { r#""earlyOutcomes":true,"# } else { "" };
-            let id = if std::mem::take(&mut has_probe) { r#""id":0,"# } else { "" };
-            write!(text, r#"{{"jsonrpc":"2.0",{id}"method":"{method}","params":{{{option}"firstSequence":{sequence},"transactions":["#)
+            let standby = if is_standby { r#""isStandby":true,"# } else { "" };
+            let id = if std::mem::take(has_probe) { r#""id":0,"# } else { "" };
+            write!(text, r#"{{"jsonrpc":"2.0",{id}"method":"{method}","params":{{{option}{standby}"firstSequence":{sequence},"transactions":["#)
                 .expect("writing to a String cannot fail");
             let mut sent = Vec::new();
             for transaction in transactions.by_ref().take(MAX_BATCH_TRANSACTIONS) {
@@ -168,10 +218,7 @@ impl StreamSender {
             self.sequences.lock().record_sent(sent);
             text.pop();
             text.push_str("]}}");
-            self.send_text(text).await?;
-        }
-        if has_probe {
-            self.send_text(encode_probe()).await?;
+            self.feed_text(text).await?;
         }
         Ok(())
     }

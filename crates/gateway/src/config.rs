@@ -125,6 +125,7 @@ impl GatewayConfig {
                 .map(|(key, value)| (key.to_owned(), value.into()));
             config.tuning.rpc =
                 toml::Table::from_iter(defaults.chain(rpc.cloned().unwrap_or_default())).try_into()?;
+            config.tuning.rpc.accepts_standby = true;
             config.tuning.history_retention_blocks.get_or_insert(DEFAULT_RETENTION_BLOCKS);
             config.tuning.prunes_without_archive = true;
             return Ok(config);

@@ -54,6 +54,7 @@ impl Forwarding {
         let options = ForwarderOptions {
             capacity,
             hedges_refusals: true,
+            uses_standby: false,
             send_interval: Duration::from_micros(config.tuning.forwarding_pause_us.unwrap_or(0)),
             max_preferred_count: config.tuning.site_origin_count,
             ..Default::default()
@@ -79,6 +80,7 @@ impl Forwarding {
         &self,
         transactions: &[Bytes],
         wait_for_predecessors: &dyn Fn(),
+        refuses_gap: &dyn Fn(usize) -> bool,
     ) -> Vec<Result<Admission, Refusal>> {
         let committee = self.sets.get_committee(self.store.get_position(ReadLevel::Confirmed).slot);
         let (entries, rules_version) =
@@ -86,8 +88,15 @@ impl Forwarding {
         let (clock, verdicts) = validate_transactions(&committee, &self.store, rules_version, entries);
         wait_for_predecessors();
         let (mut pending, mut results) = (self.pending.lock(), Vec::with_capacity(verdicts.len()));
-        for verdict in verdicts {
-            results.push(verdict.and_then(|(transaction, sender)| {
+        // The server learns of this batch's refusals only afterwards.
+        let mut has_overload = false;
+        for (index, verdict) in verdicts.into_iter().enumerate() {
+            let result = verdict.and_then(|(transaction, sender)| {
+                if let Some(missing_nonce) = pending.find_gap(&transaction.summary, sender.nonce)
+                    && (has_overload || refuses_gap(index))
+                {
+                    return Err(Refusal::BehindGap { missing_nonce });
+                }
                 let (admission, tag) = (
                     Admission { id: transaction.id, summary: transaction.summary },
                     compute_tag(&transaction.id),
@@ -99,7 +108,9 @@ impl Forwarding {
                     return Err(Refusal::Unavailable(OVERLOADED));
                 }
                 Ok(admission)
-            }));
+            });
+            has_overload |= matches!(result, Err(Refusal::Unavailable(_)));
+            results.push(result);
         }
         results
     }
@@ -170,10 +181,12 @@ impl Forwarding {
         loop {
             let events = events.receive_events().await;
             let (max_height, time) = (self.get_max_report_height(), Instant::now());
+            // It is held until the server knows of a refusal, so that no successor is admitted in between.
+            let mut pending = self.pending.lock();
             for event in events {
                 let (tag, error) = match event {
                     ForwarderEvent::Ended { tag, endpoint, height, .. } => {
-                        self.pending.lock().record_report(tag, OutcomeReport { endpoint, height, time });
+                        pending.record_report(tag, OutcomeReport { endpoint, height, time });
                         if height > max_height {
                             self.distant_report_signal.notify_one();
                         }
@@ -183,8 +196,11 @@ impl Forwarding {
                     ForwarderEvent::TimedOut { tag } => (tag, OVERLOADED.into()),
                     _ => continue,
                 };
-                let admission = self.pending.lock().remove_refused(tag);
-                server.notify_refused(admission.as_slice(), &error);
+                let refused = pending.remove_refused(tag);
+                if let Some(Admission { summary, .. }) = refused.first() {
+                    self.forwarder.cancel_transactions(summary.sequence, summary.nonce);
+                    server.notify_refused(&refused, &error);
+                }
             }
         }
     }

@@ -39,6 +39,7 @@ impl Node for GatewayNode {
         &self,
         transactions: &[Bytes],
         wait_for_predecessors: &dyn Fn(),
+        refuses_gap: &dyn Fn(usize) -> bool,
     ) -> Vec<Result<Admission, Refusal>> {
         let refusal = match (&self.forwarding, self.get_chain_end(), self.freshness.check_readable()) {
             (None, None, _) => Refusal::ReadOnly,
@@ -47,7 +48,7 @@ impl Node for GatewayNode {
             // A gateway that is cut off from the validators sends its clients to another one.
             (Some(_), ..) if !self.freshness.is_current() => Refusal::Unavailable(Unavailable::CatchingUp),
             (Some(forwarding), ..) => {
-                return forwarding.forward_transactions(transactions, wait_for_predecessors);
+                return forwarding.forward_transactions(transactions, wait_for_predecessors, refuses_gap);
             }
         };
         vec![Err(refusal); transactions.len()]

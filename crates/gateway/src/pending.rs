@@ -1,12 +1,13 @@
 //! The transactions that a gateway has forwarded, and that its chain has not ended.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::hash::Hash;
 use std::ops::{Add, Sub};
 use std::time::Instant;
 
 use bytes::Bytes;
+use foldhash::{HashMap, HashMapExt};
 use mesa_node::admission::{KeyGroups, OVERLOADED, QueuePosition, SenderState, Usage, has_discard_capacity};
 use mesa_rpc::{Admission, PendingStatus, Refusal};
 use mesa_types::{
@@ -15,8 +16,6 @@ use mesa_types::{
 
 use crate::forwarding_limit::ForwardingLimit;
 
-/// After a validator's refusal, later nonces of its sequence are refused for this many slots. It is below the retry hint.
-const REFUSAL_SLOTS: u64 = 6;
 /// An eighth of the capacity is reserved for sequences that hold at most this fraction of it.
 const SMALL_SENDER_DIVISOR: usize = 2_048;
 
@@ -31,8 +30,6 @@ struct PendingSequence {
     tags: BTreeMap<u64, u64>,
     /// The lowest nonce that is neither consumed nor in `tags`.
     missing_nonce: u64,
-    /// The successors of a refused nonce are refused before this slot.
-    refusal_end_slot: Slot,
 }
 
 impl PendingSequence {
@@ -222,18 +219,25 @@ impl PendingTable {
     /// Returns the position that a transaction with `summary` would have. Only a validator finds a backlog, by refusing it.
     pub fn find_position(
         &self,
-        summary @ &TransactionSummary { nonce, .. }: &TransactionSummary,
+        &TransactionSummary { sequence, nonce, .. }: &TransactionSummary,
     ) -> QueuePosition {
-        let pending = self.sequences.get(&summary.sequence);
-        match pending.filter(|pending| nonce >= pending.missing_nonce && !pending.tags.contains_key(&nonce)) {
-            Some(pending)
-                if nonce > pending.missing_nonce && self.confirmed_slot < pending.refusal_end_slot =>
-            {
-                QueuePosition::BehindBacklog
-            }
-            Some(pending) if pending.tags.range(nonce..).next().is_some() => QueuePosition::InGap,
-            _ => QueuePosition::Other,
+        let fills_gap = |pending: &PendingSequence| {
+            nonce >= pending.missing_nonce
+                && pending.tags.range(nonce..).next().is_some_and(|(next_nonce, _)| *next_nonce > nonce)
+        };
+        if self.sequences.get(&sequence).is_some_and(fills_gap) {
+            QueuePosition::InGap
+        } else {
+            QueuePosition::Other
         }
+    }
+
+    /// Returns the missing nonce for which a new transaction with `summary` would wait, if its sender has `next_nonce`.
+    pub fn find_gap(&self, summary: &TransactionSummary, next_nonce: u64) -> Option<u64> {
+        let pending = self.sequences.get(&summary.sequence);
+        let has_nonce = |nonce| pending.is_some_and(|pending| pending.tags.contains_key(&nonce));
+        let first_nonce = pending.map_or(0, |pending| pending.missing_nonce).max(next_nonce);
+        (first_nonce..summary.nonce).find(|nonce| !has_nonce(*nonce)).filter(|_| !has_nonce(summary.nonce))
     }
 
     /// Adds `admission`, with the state of its sender after the block of `clock`. Returns false if it is pending already.
@@ -375,13 +379,13 @@ impl PendingTable {
         reports
     }
 
-    /// Removes a transaction that the validators have refused.
-    pub fn remove_refused(&mut self, tag: u64) -> Option<Admission> {
-        let admission = self.remove_transaction(tag)?;
-        if let Some(pending) = self.sequences.get_mut(&admission.summary.sequence) {
-            pending.refusal_end_slot = Slot(self.confirmed_slot.0 + REFUSAL_SLOTS);
-        }
-        Some(admission)
+    /// Removes a transaction that the validators have refused, and its successors, which could only wait for it. Returns
+    /// them in nonce order.
+    pub fn remove_refused(&mut self, tag: u64) -> Vec<Admission> {
+        let Some(entry) = self.entries.by_tag.get(&tag) else { return Vec::new() };
+        let TransactionSummary { sequence, nonce, .. } = entry.admission.summary;
+        let tags = Vec::from_iter(self.sequences[&sequence].tags.range(nonce..).map(|(_, tag)| *tag));
+        tags.into_iter().filter_map(|tag| self.remove_transaction(tag)).collect()
     }
 
     /// Removes a transaction whose nonce is not consumed.
@@ -479,6 +483,22 @@ mod tests {
         assert_eq!((table.count_transactions(), table.find_status(&second.id)), (1, None));
         table.remove_ended(build_clock(9), |_| 2);
         assert!(is_table_empty(&table));
+    }
+
+    #[test]
+    fn refusal_removes_the_successors_and_leaves_a_gap() {
+        let (mut table, admissions) =
+            (PendingTable::new(100), [0, 1, 2, 3].map(|nonce| build_admission(1, nonce)));
+        for admission in &admissions[..3] {
+            assert_eq!(table.find_gap(&admission.summary, 0), None);
+            table.insert_transaction(*admission, Bytes::new(), SENDER, BlockClock::default()).unwrap();
+        }
+        assert_eq!(table.remove_refused(compute_tag(&admissions[1].id)), admissions[1..3]);
+        assert_eq!(
+            admissions.map(|admission| table.find_gap(&admission.summary, 0)),
+            [None, None, Some(1), Some(1)]
+        );
+        assert_eq!((table.find_gap(&admissions[3].summary, 3), table.count_transactions()), (None, 1));
     }
 
     #[test]

@@ -66,6 +66,9 @@ impl Resource {
     }
 }
 
+/// After this, a client that has abandoned a refused nonce gets `pending` for its successors, and so learns of the gap.
+const GAP_REFUSAL_DURATION: std::time::Duration = std::time::Duration::from_secs(5);
+
 /// An amount of each [`Resource`].
 pub(crate) type Usage = [AtomicUsize; Resource::ALL.len()];
 
@@ -86,6 +89,8 @@ pub(crate) struct Source {
     /// The same for its rate of calls, in microseconds on the table's clock.
     pub call_time_us: AtomicU64,
     pub load: parking_lot::Mutex<SourceLoad>,
+    /// When one of its transactions was last refused for lack of capacity.
+    overload_time: parking_lot::Mutex<Option<Instant>>,
     pub proof_permits: Semaphore,
     pub runtime_turns: Semaphore,
     /// The sum of the connections' `message_bytes`.
@@ -99,12 +104,23 @@ impl Source {
             admission_time: Instant::now().into(),
             call_time_us: 0.into(),
             load: Default::default(),
+            overload_time: None.into(),
             usage: Usage::default(),
             service_times: Default::default(),
             proof_permits: Semaphore::new(SOURCE_PROOF_LIMIT),
             runtime_turns: Semaphore::new(SOURCE_TURN_LIMIT),
             message_bytes: 0.into(),
         })
+    }
+
+    /// Records a refusal for lack of capacity, which may leave a nonce gap.
+    pub fn record_overload(&self) {
+        *self.overload_time.lock() = Some(Instant::now());
+    }
+
+    /// Whether its nonce gaps are probably those of refusals, so that their successors would only wait until they expire.
+    pub fn refuses_gaps(&self) -> bool {
+        self.overload_time.lock().is_some_and(|time| time.elapsed() < GAP_REFUSAL_DURATION)
     }
 }
 

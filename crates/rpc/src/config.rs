@@ -57,6 +57,9 @@ pub struct RpcConfig {
     pub participant_keys: Vec<PublicKey>,
     /// The time from a challenge to the expiry of its token.
     pub token_lifetime_seconds: u64,
+    /// Whether a stream may have standby copies. Only a gateway's may, because they double its transactions.
+    #[serde(skip)]
+    pub accepts_standby: bool,
     /// The threads that call [`Node::submit`](crate::Node::submit).
     #[serde(skip)]
     pub submission_threads: usize,
@@ -95,6 +98,7 @@ impl Default for RpcConfig {
             drain_delay_ms: 2000,
             participant_keys: Vec::new(),
             token_lifetime_seconds: 3600,
+            accepts_standby: false,
             submission_threads: 2,
             overload_grace_period: Duration::from_millis(200),
             read_timeout: mesa_api::limits::MIN_READ_TIMEOUT,

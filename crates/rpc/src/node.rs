@@ -15,10 +15,12 @@ pub trait Node: Send + Sync + 'static {
     /// each, in order. Resubmitting a pending transaction is accepted. Runs on the server's submission threads.
     ///
     /// It calls `wait_for_predecessors` between the checks and the first insertion, which keeps a connection's order.
+    /// `refuses_gap` says for an index whether a transaction behind a missing nonce should get [`Refusal::BehindGap`].
     fn submit(
         &self,
         transactions: &[Bytes],
         wait_for_predecessors: &dyn Fn(),
+        refuses_gap: &dyn Fn(usize) -> bool,
     ) -> Vec<Result<Admission, Refusal>>;
 
     /// Whether the admitted transactions exceed what the chain will soon take. The heaviest connections then wait.
@@ -178,6 +180,10 @@ pub enum Refusal {
         nonce: u64,
         pending_id: TransactionId,
     },
+    /// The code is `overloaded`.
+    BehindGap {
+        missing_nonce: u64,
+    },
     Unavailable(Unavailable),
     /// The node is an archive. The code is `method_not_found`, which clients do not retry.
     ReadOnly,
@@ -263,6 +269,10 @@ impl From<Refusal> for RpcError {
             Refusal::NonceConflict { nonce, pending_id } => {
                 Self::new(Name::NonceConflict, format!("pending transaction {pending_id} has nonce {nonce}"))
             }
+            Refusal::BehindGap { missing_nonce } => Self {
+                message: format!("nonce {missing_nonce} is missing after an overload; submit it first"),
+                ..Unavailable::Overloaded { retry_after_ms: crate::backend::RETRY_AFTER_MS }.into()
+            },
             Refusal::Unavailable(cause) => cause.into(),
             Refusal::ChainEnded { successor } => mesa_api::build_chain_ended_error(successor),
             Refusal::ReadOnly => Self::new(

@@ -43,6 +43,7 @@ fn depends_on_state(refusal: &Refusal) -> bool {
         | Refusal::Expired { .. }
         | Refusal::NonceConsumed { .. }
         | Refusal::NonceConflict { .. }
+        | Refusal::BehindGap { .. }
         | Refusal::Unavailable(_)
         | Refusal::ChainEnded { .. }
         | Refusal::ReadOnly => false,
@@ -84,6 +85,7 @@ impl Backend {
                     _,
                     Some(
                         refusal @ (Refusal::InvalidSignature
+                        | Refusal::BehindGap { .. }
                         | Refusal::Unavailable(Unavailable::Overloaded { .. })),
                     ),
                 ) => unwatched.refused.push((sequence, id, refusal.into())),

@@ -5,20 +5,20 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use mesa_api::methods::StreamTransactions;
-use mesa_api::{BlockOutcomes, Commitment, Context, Refusals, RpcError, ServerMessage, Watermark};
+use mesa_api::{BlockOutcomes, Commitment, Context, ErrorCode, Refusals, RpcError, ServerMessage, Watermark};
 use mesa_served_check::{AuditedStatus, Reference, Submission};
 use mesa_types::{Block, ReceiptView};
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::access::nonces::Concealment;
-use crate::backend::{Backend, RpcResult};
+use crate::backend::{Backend, RETRY_AFTER_MS, RpcResult};
 use crate::client::Resource;
 use crate::records::EventBudget;
 use crate::send_queue::SendQueue;
 use crate::statuses::{FinalStatus, LOOKUP_BATCH_SIZE};
 use crate::submission::unwrap_transactions;
-use crate::tracker::{FinalitySink, OutcomeSink, TrackedOutcome};
+use crate::tracker::{FinalitySink, OutcomeSink, OutcomeTarget, TrackedOutcome};
 
 /// Reports the streamed transactions of one connection.
 pub(crate) struct TransactionStream {
@@ -54,6 +54,9 @@ impl TransactionStream {
         let (client, transaction_count) = (&self.send_queue.client, transactions.len());
         let sink = Arc::downgrade(self) as _;
         let target = backend.tracker.create_target(sink, client, params.early_outcomes);
+        if params.is_standby {
+            return self.watch_standby_copies(backend, first_sequence, &transactions, target);
+        }
         let (stream, job_backend, permit) = (self.clone(), backend.clone(), Arc::new(permit));
         let was_stale = backend.get_staleness().is_some();
         let handle_slice = move |first_index, transactions: &[Bytes], results| {
@@ -90,6 +93,36 @@ impl TransactionStream {
                 (0..transaction_count as u64).map(|offset| first_sequence.wrapping_add(offset)).collect();
             self.send_queue.push_notification(&ServerMessage::Refusals(Refusals { sequences, error }));
         }
+        Ok(())
+    }
+
+    fn watch_standby_copies(
+        &self,
+        backend: &Backend,
+        first_sequence: u64,
+        transactions: &[Bytes],
+        target: Arc<OutcomeTarget>,
+    ) -> RpcResult<()> {
+        if !backend.config.accepts_standby {
+            return Err(RpcError::new(ErrorCode::MethodNotFound, "isStandby needs a gateway"));
+        }
+        let (client, stream_id) = (&self.send_queue.client, std::ptr::from_ref(self).addr());
+        let capacity = (client.table.endpoint.check_open())
+            .and_then(|()| backend.tracker.check_capacity(client, transactions.len()));
+        let (mut copies, mut refusals) = (Vec::new(), Vec::new());
+        for (offset, bytes) in (0..).zip(transactions) {
+            let sequence = first_sequence.wrapping_add(offset);
+            let build_error = || RpcError::new(ErrorCode::Malformed, "the standby copy is not a transaction");
+            let decode_copy =
+                |()| backend.reference.decode_submission(sequence, bytes).ok_or_else(build_error);
+            match capacity.clone().and_then(decode_copy) {
+                Ok(submission) => copies.push((submission.with_stream_id(stream_id), &bytes[..])),
+                Err(error) => refusals.push((sequence, error)),
+            }
+        }
+        let excess = backend.tracker.watch_standby_copies(copies, target).into_iter();
+        let build_error = || RpcError::from_full_queue("the list of its standby copies", RETRY_AFTER_MS);
+        self.report_refusals(refusals.into_iter().chain(excess.map(|sequence| (sequence, build_error()))));
         Ok(())
     }
 

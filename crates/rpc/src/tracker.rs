@@ -4,6 +4,8 @@
 //! accepts only nonces that it read at or after the last matched block. A block is therefore either visible to that read
 //! or matched afterwards, and no outcome is lost.
 
+mod standby;
+
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -19,6 +21,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use self::standby::StandbyTable;
 use crate::backend::{Backend, RETRY_AFTER_MS, RpcResult};
 use crate::client::{ClientConnection, Resource};
 
@@ -260,12 +263,26 @@ impl Table {
     }
 }
 
+/// Sends `error` to the removed `watchers`.
+fn refuse_watchers(watchers: &[Watcher], error: &RpcError) {
+    for watchers in watchers.chunk_by(|left, right| left.target.sink.ptr_eq(&right.target.sink)) {
+        let target = &watchers[0].target;
+        target.client.release_amount(Resource::AwaitedTransactions, watchers.len());
+        if let Some(sink) = target.sink.upgrade() {
+            sink.handle_refusals(
+                watchers.iter().map(|watcher| (watcher.submission.get_sequence(), error.clone())).collect(),
+            );
+        }
+    }
+}
+
 pub(crate) fn build_drop_error() -> RpcError {
     RpcError::from_full_queue("the mempool", RETRY_AFTER_MS)
 }
 
 pub(crate) struct Tracker {
     table: Mutex<Table>,
+    standby: Mutex<StandbyTable>,
     /// The number of calls of [`Self::handle_dropped`].
     drop_count: AtomicU64,
     finality_sinks: Mutex<Vec<Weak<dyn FinalitySink>>>,
@@ -280,7 +297,8 @@ impl Tracker {
         };
         let shards = std::array::from_fn(build_shard);
         let table = Table { shards, watcher_count: 0, height: 0, sweep_index: 0, has_early_watchers: false };
-        Self { table: table.into(), drop_count: AtomicU64::new(0), finality_sinks: Mutex::default() }
+        let (standby, drop_count, finality_sinks) = Default::default();
+        Self { table: table.into(), standby, drop_count, finality_sinks }
     }
 
     /// Call it before the node gets the transactions.
@@ -299,8 +317,11 @@ impl Tracker {
         if !client.has_fair_share(Resource::AwaitedTransactions) {
             // While no block is confirmed, nothing else frees what closed connections left behind.
             self.table.lock().sweep_watchers(BlockClock::default());
+            self.refuse_outdated_copies();
         }
-        client.check_share(Resource::AwaitedTransactions, count)
+        client
+            .check_share(Resource::AwaitedTransactions, count)
+            .inspect_err(|_| client.get_source().record_overload())
     }
 
     /// Reports each of `transactions` to `target` under its sequence number. Returns, unwatched, those that the
@@ -336,6 +357,34 @@ impl Tracker {
         transactions
     }
 
+    /// Reports to `target` those of `copies` that a block executes soon. Returns the numbers of the unwatched ones.
+    pub fn watch_standby_copies(
+        &self,
+        copies: Vec<(Submission, &[u8])>,
+        target: Arc<OutcomeTarget>,
+    ) -> Vec<u64> {
+        self.standby.lock().insert_copies(copies, target, Instant::now())
+    }
+
+    fn refuse_outdated_copies(&self) {
+        let outdated = self.standby.lock().remove_outdated(Instant::now());
+        if !outdated.is_empty() {
+            refuse_watchers(&outdated, &standby::build_timeout_error());
+        }
+    }
+
+    /// Adds the standby copies that `block` has executed to `matches`, in the order of its entries.
+    fn match_copies<'a>(
+        &self,
+        matches: &mut Vec<Match<'a>>,
+        block: &'a Block,
+        get_receipt: impl Fn(usize) -> Option<ReceiptView<'a>>,
+        is_selected: impl Fn(&Watcher) -> bool,
+    ) {
+        matches.extend(self.standby.lock().match_block(block, get_receipt, is_selected));
+        matches.sort_by_key(|(_, entry_index, ..)| *entry_index);
+    }
+
     pub fn find_awaited_subtrees(&self, block: &Block) -> Vec<bool> {
         let mut subtree_mask = vec![false; block.get_entry_count().div_ceil(ReceiptSubtree::RECEIPT_COUNT)];
         let mut table = self.table.lock();
@@ -349,6 +398,8 @@ impl Tracker {
                 }
             }
         }
+        drop(table);
+        self.standby.lock().mark_subtrees(block, &mut subtree_mask);
         subtree_mask
     }
 
@@ -357,9 +408,10 @@ impl Tracker {
         let header = block.get_header();
         let mut table = self.table.lock();
         table.height = header.height;
-        let matches = table.match_block(block, |index| receipts.get(index), |_| true);
+        let mut matches = table.match_block(block, |index| receipts.get(index), |_| true);
         let expired = table.sweep_watchers(header.get_clock());
         drop(table);
+        self.match_copies(&mut matches, block, |index| receipts.get(index), |_| true);
         let mut deliveries = Deliveries::from_matches(&backend.reference, block, matches, None);
         let context = Context { slot: header.slot, height: header.height, commitment: Commitment::Confirmed };
         for watcher in expired {
@@ -379,6 +431,7 @@ impl Tracker {
             deliveries.push_outcome(watcher, TrackedOutcome::Expired, audit);
         }
         deliveries.deliver_outcomes(block);
+        self.refuse_outdated_copies();
     }
 
     /// Matches a confirmed block that the store lacks. Nothing expires, because an earlier block may be missing.
@@ -393,8 +446,9 @@ impl Tracker {
         if let Ok(early) = reference.verify_receipt_proof(&block.get_header().encode(), proof, result_hash.0)
         {
             let get_receipt = |index| proof.get_receipt(index);
-            let matches =
-                self.table.lock().match_block(block, get_receipt, |watcher| watcher.target.accepts_early);
+            let accepts_early = |watcher: &Watcher| watcher.target.accepts_early;
+            let mut matches = self.table.lock().match_block(block, get_receipt, accepts_early);
+            self.match_copies(&mut matches, block, get_receipt, accepts_early);
             Deliveries::from_matches(reference, block, matches, Some(&early)).deliver_outcomes(block);
         }
     }
@@ -429,18 +483,8 @@ impl Tracker {
         }
         table.watcher_count -= refused.len();
         drop(table);
-        for watchers in refused.chunk_by(|left, right| Arc::ptr_eq(&left.target, &right.target)) {
-            let target = &watchers[0].target;
-            target.client.release_amount(Resource::AwaitedTransactions, watchers.len());
-            if let Some(sink) = target.sink.upgrade() {
-                sink.handle_refusals(
-                    watchers
-                        .iter()
-                        .map(|watcher| (watcher.submission.get_sequence(), error.clone()))
-                        .collect(),
-                );
-            }
-        }
+        refused.iter().for_each(|watcher| watcher.target.client.get_source().record_overload());
+        refuse_watchers(&refused, error);
     }
 
     /// Sends `sink` each later watermark until it is dropped.

@@ -64,6 +64,7 @@ impl Node for ValidatorNode {
         &self,
         transactions: &[Bytes],
         wait_for_predecessors: &dyn Fn(),
+        _refuses_gap: &dyn Fn(usize) -> bool,
     ) -> Vec<Result<Admission, Refusal>> {
         let (start, slot) = (std::time::Instant::now(), self.get_confirmed_slot());
         let leaving = self.membership.is_leaving(slot).then_some(Unavailable::Leaving);

@@ -49,6 +49,8 @@ pub struct LoadSettings {
     pub send_interval: Duration,
     /// Whether the streams ask for early outcomes.
     pub early_outcomes: bool,
+    /// See [`mesa_client::ForwarderOptions::uses_standby`].
+    pub uses_standby: bool,
     /// The number of sender threads. At most one per validator is used.
     pub sender_thread_count: usize,
     /// The number of clients, each with its own connections and key. Each sender thread gets equally many.

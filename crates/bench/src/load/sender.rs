@@ -56,6 +56,7 @@ impl Sender {
             // The ticks pace the messages.
             send_interval: Duration::ZERO,
             early_outcomes: context.settings.early_outcomes,
+            uses_standby: context.settings.uses_standby,
             ..ForwarderOptions::default()
         };
         let client_count = self.count_clients() * if context.meter.light_wallets.is_empty() { 1 } else { 2 };

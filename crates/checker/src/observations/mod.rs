@@ -161,7 +161,7 @@ impl Observations {
                 let request = if method == Subscribe::NAME {
                     SocketRequest::Subscribe(Subscribe::deserialize(params)?)
                 } else {
-                    let StreamTransactions { first_sequence, transactions, early_outcomes } =
+                    let StreamTransactions { first_sequence, transactions, early_outcomes, .. } =
                         Deserialize::deserialize(params)?;
                     SocketRequest::Stream {
                         first_sequence,

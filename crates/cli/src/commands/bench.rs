@@ -100,6 +100,9 @@ pub struct Arguments {
     /// Takes each outcome only once the validator that reports it has executed its block.
     #[arg(long, help_heading = "Sending")]
     no_early_outcomes: bool,
+    /// Sends no standby copy to a second gateway, so that only hedging covers a late one.
+    #[arg(long, help_heading = "Sending")]
+    no_standby: bool,
     /// Divides the wallets among this many clients, rounded up to a multiple of the sender threads. Each has its own
     /// connections, and presents the token of its own wallet.
     #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..), help_heading = "Sending")]
@@ -238,6 +241,7 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
             hedge_delay: Duration::from_millis(arguments.hedge_ms.into()),
             send_interval: Duration::from_micros(arguments.send_interval_us.into()),
             early_outcomes: !arguments.no_early_outcomes,
+            uses_standby: !arguments.no_standby,
             sender_thread_count: arguments
                 .sender_threads
                 .unwrap_or(half_core_count.min(MAX_DEFAULT_SENDER_THREADS).min(needed_thread_count)),

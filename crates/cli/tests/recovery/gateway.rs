@@ -3,19 +3,21 @@
 mod catch_up;
 mod fast_paths;
 
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 
 use anyhow::Context;
 use futures_util::{SinkExt, StreamExt};
 use mesa_client::api::methods::{GetBalance, GetRawBlocks, GetTransaction};
 use mesa_client::api::{BlockOutcomes, ErrorCode, ReadOptions, Readiness, Refusals, RpcError, ServerMessage};
 use mesa_client::{Client, ClientError, Connection, SignedTransaction, StreamEvent, Wallet, open_stream};
-use mesa_node::feed::protocol::{FeedMessage, decode_message, encode_message};
+use mesa_node::feed::protocol::{FeedMessage, FeedRequest, decode_message, encode_message};
+use mesa_sync::protocol::{Object, Request};
 use mesa_testnet::{ChainParameters, LocalCluster, TestNetwork};
 use mesa_types::{Hash, Instruction, Leg};
 use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpStream};
+use tokio_tungstenite::tungstenite::Message;
 
 use crate::archive::forged_reports::proxy::{Faults, Proxy};
 use crate::replacement::{schedule_change, wait_for_set};
@@ -117,6 +119,10 @@ fn payments_apply_although_a_validator_forges_their_refusals_or_outcomes() {
 
 /// Signs a payment from Bob without submitting it.
 fn sign_payment(network: &PaymentCluster) -> SignedTransaction {
+    sign_payments(network, 1).remove(0)
+}
+
+fn sign_payments(network: &PaymentCluster, count: usize) -> Vec<SignedTransaction> {
     let key_file = network.cluster.get_directory().read_wallet("bob").unwrap();
     let leg = Leg { from: BOB_USD, to: ALICE_USD, amount: 7 };
     network.runtime.block_on(async {
@@ -124,7 +130,7 @@ fn sign_payment(network: &PaymentCluster) -> SignedTransaction {
             Client::connect(&network.cluster.list_rpc_addresses(), Default::default()).await.unwrap();
         let wallet = Wallet::open(client, key_file.wallet.unwrap(), key_file.key).await.unwrap();
         let transfer = Instruction::Transfer { leg, reference: Default::default() };
-        wallet.sign_instructions(vec![transfer]).await.unwrap().remove(0)
+        wallet.sign_instructions(vec![transfer; count]).await.unwrap()
     })
 }
 
@@ -163,8 +169,10 @@ fn a_payment_that_a_validator_refuses_and_includes_gets_a_retryable_error() {
     network.cluster.wait_until_status(0, |status| status.node.executed_transaction_count > 0).unwrap();
 }
 
-/// Relays the feed of `upstream`, and precedes each block with a sibling that has `payload`.
-async fn relay_forged_feed(socket: TcpStream, upstream: String, payload: Vec<u8>) -> anyhow::Result<()> {
+/// Returns the messages that a relay sends in place of one, in either direction.
+type MessageFilter = Arc<dyn Fn(Message) -> Vec<Message> + Send + Sync>;
+
+async fn relay_connection(socket: TcpStream, upstream: String, filter: MessageFilter) -> anyhow::Result<()> {
     // The gateway first fetches its token's challenge over JSON-RPC.
     let mut request_start = [0; 6];
     socket.peek(&mut request_start).await?;
@@ -174,18 +182,101 @@ async fn relay_forged_feed(socket: TcpStream, upstream: String, payload: Vec<u8>
     let (mut server, _) = tokio_tungstenite::client_async(url, socket).await?;
     loop {
         tokio::select! {
-            request = client.next() => server.send(request.context("the gateway closed it")??).await?,
-            message = server.next() => {
-                let message = message.context("the validator closed it")??;
-                if let Ok(FeedMessage::Block { mut header, .. }) = decode_message(&message.clone().into_data()) {
-                    header.payload_hash = Hash::digest(&[&payload]);
-                    let sibling = FeedMessage::Block { header, payload: payload.clone().into() };
-                    client.send(encode_message(&sibling).into()).await?;
-                }
+            request = client.next() => for request in filter(request.context("the gateway closed it")??) {
+                server.send(request).await?;
+            },
+            message = server.next() => for message in filter(message.context("the validator closed it")??) {
                 client.send(message).await?;
-            }
+            },
         }
     }
+}
+
+/// Relays the API and the feed of `upstream` until the returned runtime is dropped. Also returns the relay's address.
+fn start_relay(upstream: String, filter: MessageFilter) -> (tokio::runtime::Runtime, String) {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    runtime.spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            tokio::spawn(relay_connection(socket, upstream.clone(), filter.clone()));
+        }
+    });
+    (runtime, address)
+}
+
+#[test]
+fn a_new_gateway_serves_before_its_backfill_ends() {
+    let network = TestNetwork { tuning: build_tuning(), ..TestNetwork::new_local(1) };
+    let mut network = PaymentCluster::resume(LocalCluster::create(PROGRAM, network).unwrap(), Vec::new());
+    network.wait_for_blocks(0, 100);
+    let withhold_first_block = |message: Message| match decode_message(&message.clone().into_data()) {
+        Ok(FeedRequest::Sync(Request { object: Object::Blocks { heights }, .. })) if heights.start == 1 => {
+            vec![]
+        }
+        _ => vec![message],
+    };
+    let (_relay, address) = start_relay(network.cluster.get_rpc_address(0), Arc::new(withhold_first_block));
+    let gateway = network.cluster.add_gateway(None).unwrap();
+    gateway.set_config_value("validator_addresses", [address]).unwrap();
+    gateway.set_config_value("genesis_snapshot_file", "absent").unwrap();
+    network.cluster.start_stopped().and_then(|()| network.cluster.wait_until_ready()).unwrap();
+    confirm_payments(&mut network, 0);
+    let height = network.get_last_payment_height();
+    let status =
+        network.cluster.wait_until_gateway_status(0, |status| status.finalized_height >= height).unwrap();
+    network.assert_serves_payments(&network.cluster.get_gateways()[0].get_rpc_address());
+    assert!(status.is_repairing);
+    let monitoring = network.cluster.get_gateways()[0].get_config().monitoring_listen.unwrap();
+    ureq::get(format!("http://{monitoring}/health/serving")).config().proxy(None).build().call().unwrap();
+}
+
+#[test]
+fn an_overload_leaves_no_transaction_pending_behind_a_refused_nonce() {
+    static HAS_REFUSED: AtomicBool = AtomicBool::new(false);
+    let refuse_first_transaction = |_: &str, request: &mut Value| {
+        let sequence = request["params"]["firstSequence"].as_u64()?;
+        let transactions =
+            request["params"]["transactions"].as_array_mut().filter(|list| !list.is_empty())?;
+        (!HAS_REFUSED.swap(true, Ordering::SeqCst)).then(|| transactions.remove(0))?;
+        request["params"]["firstSequence"] = (sequence + 1).into();
+        let error = RpcError::from_full_queue("the queue", 100);
+        Some(json!(ServerMessage::Refusals(Refusals { sequences: vec![sequence], error })))
+    };
+    let network = TestNetwork { tuning: build_tuning(), ..TestNetwork::new_local(1) };
+    let mut network = PaymentCluster::resume(LocalCluster::create(PROGRAM, network).unwrap(), Vec::new());
+    let proxy = Proxy::start(&network.cluster.get_rpc_address(0), None);
+    proxy.set_faults(Faults { intercept_request: Some(refuse_first_transaction), ..Faults::default() });
+    let gateway = network.cluster.add_gateway(None).unwrap();
+    gateway.set_config_value("validator_addresses", [&proxy.address]).unwrap();
+    network.cluster.start_stopped().and_then(|()| network.cluster.wait_until_ready()).unwrap();
+    let (address, transactions) =
+        (network.cluster.get_gateways()[0].get_rpc_address(), sign_payments(&network, 4));
+    // Each list has a new connection, and each of its transactions must be refused with `overloaded` or apply.
+    let count_applied = |transactions: &[SignedTransaction]| {
+        network.runtime.block_on(async {
+            let (mut sender, mut receiver) = open_stream(&address).await.unwrap();
+            sender.send_transactions(0, transactions.iter().map(|signed| &signed.bytes)).await.unwrap();
+            let (mut applied_count, mut refused_count) = (0, 0);
+            while applied_count + refused_count < transactions.len() {
+                match receiver.receive_event().await.unwrap() {
+                    StreamEvent::Outcomes(outcomes) if outcomes.expired.is_empty() => {
+                        applied_count += outcomes.codes.len()
+                    }
+                    StreamEvent::Refusals(Refusals { sequences, error })
+                        if error.get_name() == ErrorCode::Overloaded =>
+                    {
+                        refused_count += sequences.len()
+                    }
+                    event => assert!(matches!(event, StreamEvent::Finalized(_)), "{event:?}"),
+                }
+            }
+            applied_count
+        })
+    };
+    assert_eq!([&transactions[..2], &transactions[2..]].map(count_applied), [0, 0]);
+    assert_eq!(fetch_metric(&network, 0, "mesa_gateway_pending_transactions"), 0);
+    assert_eq!(count_applied(&transactions), 4);
 }
 
 #[test]
@@ -193,16 +284,16 @@ fn a_payment_in_an_invented_block_is_executed_but_never_served() {
     let network = TestNetwork { tuning: build_tuning(), ..TestNetwork::new_local(1) };
     let mut network = PaymentCluster::resume(LocalCluster::create(PROGRAM, network).unwrap(), Vec::new());
     let (upstream, transaction) = (network.cluster.get_rpc_address(0), sign_payment(&network));
-    // `network.runtime` runs only during `block_on`.
-    let source_runtime = tokio::runtime::Runtime::new().unwrap();
-    let listener = source_runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
-    let (source, id) = (listener.local_addr().unwrap().to_string(), transaction.id);
-    let payload = [&(transaction.bytes.len() as u16).to_le_bytes()[..], &transaction.bytes].concat();
-    source_runtime.spawn(async move {
-        while let Ok((socket, _)) = listener.accept().await {
-            tokio::spawn(relay_forged_feed(socket, upstream.clone(), payload.clone()));
-        }
-    });
+    let (id, length) = (transaction.id, transaction.bytes.len() as u16);
+    let payload = [&length.to_le_bytes()[..], &transaction.bytes].concat();
+    let precede_with_sibling = move |message: Message| {
+        let Ok(FeedMessage::Block { mut header, .. }) = decode_message(&message.clone().into_data()) else {
+            return vec![message];
+        };
+        header.payload_hash = Hash::digest(&[&payload]);
+        vec![encode_message(&FeedMessage::Block { header, payload: payload.clone().into() }).into(), message]
+    };
+    let (_relay, source) = start_relay(upstream, Arc::new(precede_with_sibling));
     network.cluster.add_gateway(None).unwrap().set_config_value("source_addresses", [source]).unwrap();
     network.cluster.start_stopped().and_then(|()| network.cluster.wait_until_ready()).unwrap();
     let (address, runtime) = (network.cluster.get_gateways()[0].get_rpc_address(), &network.runtime);

@@ -7,6 +7,9 @@
 //!
 //! After a burst of 8,192, hedged copies are limited to 5% of the submissions plus 50 a second. A full budget moves a
 //! sender of any size. A sender leaves a late validator only if it gains over 8 µs for each pending transaction.
+//!
+//! A second near gateway gets a **standby copy** of each transaction, which it neither verifies nor forwards, but whose
+//! outcome it reports. A sender then stays on a late gateway that has already forwarded its transactions.
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -16,6 +19,7 @@ use mesa_api::{ErrorCode, RpcError};
 use mesa_types::{SequenceId, WalletId};
 use rustc_hash::FxHashMap;
 
+use super::selector::select_from;
 use super::{ProbeReply, Selector};
 
 /// This many submissions earn the budget for one hedged copy.
@@ -28,6 +32,8 @@ const MAX_SCARCITY_FACTOR: f64 = 4.0;
 /// The time in which a validator without AVX-512 admits one transaction of a connection. A moved sender's next
 /// transactions wait for the admission of all its copies.
 const ADMISSION_TIME: Duration = Duration::from_micros(8);
+/// A gateway has forwarded a transaction if it answers a probe that was sent this much later.
+const FORWARDING_TIME: Duration = Duration::from_millis(2);
 /// The least interval between probes that travel with transactions.
 const BATCH_PROBE_INTERVAL: Duration = Duration::from_millis(2);
 /// The interval of separate probes while a validator has pending transactions.
@@ -71,6 +77,8 @@ pub struct TransactionKey {
 pub struct Batch<P> {
     /// The transactions, in sending order.
     pub transactions: Vec<(TransactionKey, P)>,
+    /// The standby copies. Pass their outcomes to [`Router::handle_outcome`], and ignore their refusals.
+    pub standby_copies: Vec<(TransactionKey, P)>,
     /// Whether to request a reply for [`Router::handle_reply`].
     pub has_probe: bool,
 }
@@ -120,6 +128,10 @@ struct Sender<P> {
     progress_time: Duration,
     /// The time of its first submission or last outcome.
     outcome_time: Duration,
+    /// The time of its last submission or move, if every transaction since its first has a standby copy.
+    standby_time: Option<Duration>,
+    /// The lowest nonce whose refusal was reported, until it is submitted again. Its successors could only wait for it.
+    refused_nonce: Option<u64>,
     /// The hedges for lack of progress since `outcome_time`, and the validator that it left in the last one.
     stall_count: u32,
     stalled_endpoint: Option<usize>,
@@ -131,6 +143,9 @@ struct Endpoint<P> {
     is_in_use: bool,
     has_probe: bool,
     outbox: VecDeque<(TransactionKey, P)>,
+    accepts_standby: bool,
+    /// They leave with the next batch or probe.
+    standby_outbox: VecDeque<(TransactionKey, P)>,
     sender_count: usize,
     /// The latest submit time of a transaction that was confirmed through this validator alone.
     delivered_time: Duration,
@@ -142,6 +157,8 @@ struct Endpoint<P> {
 struct Links<P> {
     selector: Selector,
     endpoints: Vec<Endpoint<P>>,
+    /// The endpoints that get standby copies.
+    standby_indexes: Vec<usize>,
     budget: usize,
     statistics: RouterStatistics,
 }
@@ -167,7 +184,7 @@ impl<P: Clone> Links<P> {
         let Some(endpoint) = target.map(|index| &mut self.endpoints[index]) else { return };
         endpoint.sender_count += 1;
         endpoint.is_in_use |= target.is_some_and(|index| !self.selector.is_silent(index, now));
-        sender.progress_time = now;
+        (sender.progress_time, sender.standby_time) = (now, sender.standby_time.map(|_| now));
         for transaction in &mut sender.transactions {
             transaction.copy_count += 1;
             endpoint.outbox.push_back((transaction.key, transaction.payload.clone()));
@@ -216,6 +233,18 @@ impl<P: Clone> Links<P> {
         is_faster && self.try_hedge(sender, Some(target), now)
     }
 
+    fn select_standby(&self, wallet: WalletId, primary_index: usize) -> Option<usize> {
+        let mut indexes = (0..2).filter_map(|attempt| select_from(&self.standby_indexes, wallet, attempt));
+        indexes.find(|index| *index != primary_index && self.endpoints[*index].accepts_standby)
+    }
+
+    /// Whether `index` has forwarded all transactions of `sender`, and a standby will report them.
+    fn is_covered(&self, sender: &Sender<P>, index: usize) -> bool {
+        sender
+            .standby_time
+            .is_some_and(|time| time + FORWARDING_TIME <= self.selector.get_answered_time(index))
+    }
+
     fn is_available(&self, index: usize, now: Duration) -> bool {
         !self.selector.has_failed(index, now) && !self.selector.is_suspended(index, now)
     }
@@ -244,6 +273,8 @@ impl<P: Clone> Router<P> {
             is_in_use: false,
             has_probe: false,
             outbox: VecDeque::new(),
+            accepts_standby: false,
+            standby_outbox: VecDeque::new(),
             sender_count: 0,
             delivered_time: Duration::ZERO,
             stall_time: Duration::ZERO,
@@ -252,6 +283,7 @@ impl<P: Clone> Router<P> {
         let links = Links {
             selector: Selector::new(endpoint_count, hedge_delay),
             endpoints: (0..endpoint_count).map(build_endpoint).collect(),
+            standby_indexes: Vec::new(),
             budget: MAX_BUDGET,
             statistics: RouterStatistics::default(),
         };
@@ -290,9 +322,12 @@ impl<P: Clone> Router<P> {
             endpoint: None,
             progress_time: now,
             outcome_time: now,
+            standby_time: Some(now),
+            refused_nonce: None,
             stall_count: 0,
             stalled_endpoint: None,
         });
+        sender.refused_nonce.take_if(|refused_nonce| *refused_nonce == nonce);
         match sender.endpoint {
             None => links.move_sender(sender, links.selector.select_endpoint(sequence.wallet), now),
             // A busy sender always has pending transactions, so it would otherwise never leave. Half of the budget is
@@ -305,6 +340,11 @@ impl<P: Clone> Router<P> {
         if let Some(index) = sender.endpoint {
             links.endpoints[index].outbox.push_back((key, payload.clone()));
         }
+        let standby_index = sender.endpoint.and_then(|index| links.select_standby(sequence.wallet, index));
+        sender.standby_time = sender.standby_time.and(standby_index).map(|_| now);
+        if let Some(index) = standby_index {
+            links.endpoints[index].standby_outbox.push_back((key, payload.clone()));
+        }
         let transaction =
             Transaction { key, payload, submit_time: now, copy_count: sender.endpoint.is_some().into() };
         sender.transactions.insert(sender.transactions.partition_point(|other| other.key < key), transaction);
@@ -313,21 +353,23 @@ impl<P: Clone> Router<P> {
 
     /// Whether [`Self::take_batch`] has anything for `index`.
     pub fn has_batch(&self, index: usize) -> bool {
-        self.count_queued(index) > 0 || self.links.endpoints[index].has_probe
+        let endpoint = &self.links.endpoints[index];
+        !endpoint.outbox.is_empty() || endpoint.has_probe
     }
 
     /// Counts the transactions that wait to be written to `index`.
     pub fn count_queued(&self, index: usize) -> usize {
-        self.links.endpoints[index].outbox.len()
+        self.links.endpoints[index].outbox.len() + self.links.endpoints[index].standby_outbox.len()
     }
 
     /// Removes up to `max_count` transactions to write to `index`.
     pub fn take_batch(&mut self, index: usize, max_count: usize, now: Duration) -> Batch<P> {
-        let Endpoint { outbox, has_probe, .. } = &mut self.links.endpoints[index];
+        let Endpoint { outbox, standby_outbox, has_probe, .. } = &mut self.links.endpoints[index];
         let transactions = Vec::from_iter(outbox.drain(..outbox.len().min(max_count)));
+        let standby_copies = Vec::from(std::mem::take(standby_outbox));
         let has_probe = std::mem::take(has_probe)
             || !transactions.is_empty() && self.links.selector.start_probe(index, now, BATCH_PROBE_INTERVAL);
-        Batch { transactions, has_probe }
+        Batch { transactions, standby_copies, has_probe }
     }
 
     /// Starts to probe `index`. It gets transactions once it has replied.
@@ -337,12 +379,18 @@ impl<P: Clone> Router<P> {
         endpoint.has_probe = self.links.selector.start_probe(index, now, Duration::ZERO);
     }
 
+    /// Records that the current connection to `index` accepts standby copies.
+    pub fn enable_standby(&mut self, index: usize) {
+        self.links.endpoints[index].accepts_standby = true;
+    }
+
     /// Moves the senders of `index`, whose connection has ended.
     pub fn handle_disconnection(&mut self, index: usize, now: Duration) {
         let links = &mut self.links;
         links.selector.record_failure(index, now);
         let endpoint = &mut links.endpoints[index];
         (endpoint.is_connected, endpoint.has_probe, endpoint.outbox) = Default::default();
+        (endpoint.accepts_standby, endpoint.standby_outbox) = Default::default();
         if endpoint.sender_count == 0 {
             return links.count_failure(index);
         }
@@ -359,17 +407,19 @@ impl<P: Clone> Router<P> {
 
     /// Records that `index` reported the outcome of `key`, and returns whether the transaction was still pending.
     pub fn handle_outcome(&mut self, index: usize, key: TransactionKey, now: Duration) -> bool {
-        let mut stalled_endpoint = None;
+        let (mut stalled_endpoint, mut primary_index) = (None, index);
         let transaction = self.remove_transaction(key, |sender| {
+            primary_index = sender.endpoint.unwrap_or(index);
             (sender.progress_time, sender.outcome_time, sender.stall_count) = (now, now, 0);
             stalled_endpoint = sender.stalled_endpoint.take();
+            sender.refused_nonce.take_if(|nonce| *nonce <= key.nonce);
         });
         let Some(Transaction { submit_time, copy_count, .. }) = transaction else { return false };
         self.mean_latency = match self.mean_latency {
             Duration::ZERO => now.saturating_sub(submit_time),
             mean => (255 * mean + now.saturating_sub(submit_time)) / 256,
         };
-        let endpoint = &mut self.links.endpoints[index];
+        let endpoint = &mut self.links.endpoints[primary_index];
         if copy_count == 1 {
             endpoint.delivered_time = endpoint.delivered_time.max(submit_time);
         }
@@ -410,6 +460,7 @@ impl<P: Clone> Router<P> {
                 return RefusalAction::Ignore;
             }
         } else if (self.hedges_refusals || is_validator_full)
+            && sender.refused_nonce.is_none_or(|nonce| key.nonce < nonce)
             && links.budget > MAX_BUDGET / 2
             && let Ok(position) =
                 sender.transactions.binary_search_by_key(&key, |transaction| transaction.key)
@@ -419,7 +470,10 @@ impl<P: Clone> Router<P> {
             sender.stalled_endpoint = Some(index);
             return RefusalAction::Ignore;
         }
-        match self.remove_transaction(key, |_| {}) {
+        let record_gap = |sender: &mut Sender<P>| {
+            sender.refused_nonce = Some(sender.refused_nonce.map_or(key.nonce, |nonce| nonce.min(key.nonce)))
+        };
+        match self.remove_transaction(key, record_gap) {
             Some(transaction) => RefusalAction::Report { has_other_copy: transaction.copy_count > 1 },
             None => RefusalAction::Ignore,
         }
@@ -454,19 +508,21 @@ impl<P: Clone> Router<P> {
     /// Queues the probes, hedges and failovers that are due, and returns the payloads that have timed out. Call it every
     /// few milliseconds.
     pub fn handle_tick(&mut self, now: Duration) -> Vec<P> {
-        let Links { selector, endpoints, .. } = &mut self.links;
+        let Links { selector, endpoints, standby_indexes, .. } = &mut self.links;
         // Without any message, the client's own link may be what is late. A reply from another site excludes that.
         let is_isolated = selector.is_every_preferred_overdue(now);
         if selector.take_message_flag() {
             selector.update_preferences(now);
         }
+        *standby_indexes =
+            selector.list_near((0..endpoints.len()).filter(|index| endpoints[*index].accepts_standby), now);
         let idle_interval = MIN_IDLE_PROBE_INTERVAL.max(IDLE_PROBE_SPACING * endpoints.len() as u32);
         for (index, endpoint) in
             endpoints.iter_mut().enumerate().filter(|(_, endpoint)| endpoint.is_connected)
         {
             let interval = match endpoint.sender_count {
                 1.. => BUSY_PROBE_INTERVAL,
-                0 if is_isolated => BUSY_PROBE_INTERVAL,
+                0 if is_isolated || !endpoint.standby_outbox.is_empty() => BUSY_PROBE_INTERVAL,
                 0 if selector.is_healthy(index, now) => idle_interval,
                 // Rare probes would miss most of its pauses, and notice its recovery late.
                 0 => idle_interval / 5,
@@ -520,7 +576,10 @@ impl<P: Clone> Router<P> {
                 return true;
             };
             let backoff = 4_u32.pow(sender.stall_count.min(4));
-            if conditions[index].1 && links.hedge_if_faster(sender, *wallet, index, now) {
+            if conditions[index].1
+                && !links.is_covered(sender, index)
+                && links.hedge_if_faster(sender, *wallet, index, now)
+            {
                 return true;
             }
             if (delivered_time > Some(sender.progress_time + reordering_window * backoff)

@@ -57,6 +57,8 @@ struct Endpoint {
     mean_delay: Duration,
     last_delay: Duration,
     probe_time: Duration,
+    /// The send time of the last probe that it has answered.
+    answered_time: Duration,
     /// While a probe is unanswered, its send time plus the client's own pauses since.
     wait_start: Option<Duration>,
     last_reply_time: Duration,
@@ -106,7 +108,7 @@ pub fn compute_home_index(wallet: WalletId, count: usize) -> usize {
 }
 
 /// Distributes wallets over `indexes`, independently of their home.
-fn select_from(indexes: &[usize], wallet: WalletId, attempt: u32) -> Option<usize> {
+pub(super) fn select_from(indexes: &[usize], wallet: WalletId, attempt: u32) -> Option<usize> {
     let offset = hash_to_index(u64::from(wallet.0) << 2 | 2, indexes.len()) + attempt as usize;
     Some(indexes[offset.checked_rem(indexes.len())?])
 }
@@ -164,7 +166,8 @@ impl Selector {
             (true, false) => sample,
             (false, _) => endpoint.mean_delay.mul_f64(1.0 - weight) + sample.mul_f64(weight),
         };
-        endpoint.reply_count = endpoint.reply_count.saturating_add(1);
+        (endpoint.reply_count, endpoint.answered_time) =
+            (endpoint.reply_count.saturating_add(1), endpoint.probe_time);
         if is_first {
             self.update_preferences(now);
         }
@@ -311,6 +314,21 @@ impl Selector {
         let select = |offset| select_from(&self.preferred_indexes, wallet, attempt + offset);
         let preferred = (0..2).filter_map(select).find(|other| *other != index);
         preferred.or_else(|| select_from(&self.list_best(now, Some(index)), wallet, attempt))
+    }
+
+    /// Lists those of `indexes` that have not failed, and are as near as a preferred validator, however late they are.
+    pub(super) fn list_near(&self, indexes: impl Iterator<Item = usize>, now: Duration) -> Vec<usize> {
+        let round_trip = self.preferred_indexes.iter().map(|index| self.endpoints[*index].round_trip).min();
+        let is_near = |index: &usize| {
+            round_trip
+                .is_some_and(|nearest| self.endpoints[*index].round_trip <= nearest + ROUND_TRIP_TOLERANCE)
+        };
+        indexes.filter(|index| is_near(index) && !self.has_failed(*index, now)).collect()
+    }
+
+    /// Returns a time before which `index` has read everything that was sent to it.
+    pub(super) fn get_answered_time(&self, index: usize) -> Duration {
+        self.endpoints[index].answered_time
     }
 
     /// Returns the delay above which a validator is late.

@@ -438,3 +438,64 @@ fn sender_above_the_hedge_budget_leaves_a_responsive_censor() {
 fn busy_sender_leaves_a_censor_whose_delay_does_not_justify_a_move() {
     assert!(is_sender_hedged(6_000, 20, 1_500));
 }
+
+#[test]
+fn late_gateway_keeps_the_senders_that_it_has_forwarded_and_that_a_standby_reports() {
+    for has_standby in [false, true] {
+        let ((mut router, home), from_millis) = (connect_router(), Duration::from_millis);
+        (0..2).filter(|_| has_standby).for_each(|index| router.enable_standby(index));
+        let mut wallets = (0..).map(WalletId).filter(|wallet| compute_home_index(*wallet, 2) == home);
+        let (mut moved, mut standby_copies) = (Vec::new(), Vec::new());
+        // `home` pauses at 20 ms.
+        for time_ms in 0..50 {
+            let now = from_millis(time_ms);
+            router.handle_tick(now);
+            if [5, 21].contains(&time_ms) {
+                router.submit_transaction(wallets.next().unwrap().into(), 0, time_ms, now);
+            }
+            for index in Vec::from_iter((0..2).filter(|index| router.has_batch(*index))) {
+                let batch = router.take_batch(index, 9, now);
+                if batch.has_probe && (index != home || time_ms < 20) {
+                    router.handle_reply(index, ProbeReply { height: 1, is_stale: false }, now);
+                }
+                if index != home {
+                    moved.extend(batch.transactions.into_iter().map(|(_, payload)| payload));
+                    standby_copies.extend(batch.standby_copies);
+                }
+            }
+        }
+        moved.sort_unstable();
+        assert_eq!(moved, if has_standby { vec![21] } else { vec![5, 21] });
+        assert_eq!(standby_copies.len(), 2 * usize::from(has_standby));
+        assert!(standby_copies.into_iter().all(|(key, _)| router.handle_outcome(
+            1 - home,
+            key,
+            from_millis(50)
+        )));
+    }
+}
+
+#[test]
+fn successor_of_a_reported_refusal_is_not_hedged() {
+    let ((mut router, home), now) = (connect_router(), Duration::ZERO);
+    (0..2).for_each(|nonce| _ = router.submit_transaction(WalletId(0).into(), nonce, nonce, now));
+    let keys = router.take_batch(home, 9, now).transactions.into_iter().map(|(key, _)| key);
+    for (key, code) in keys.zip([ErrorCode::FeeTooLow, ErrorCode::Overloaded]) {
+        let action = router.handle_refusal(home, key, &RpcError::new(code, ""), now);
+        assert_eq!(action, RefusalAction::Report { has_other_copy: false });
+    }
+}
+
+#[test]
+fn clients_with_one_preferred_validator_select_the_first_that_works() {
+    let mut selector = Selector::new(3, DEFAULT_HEDGE_DELAY);
+    selector.max_preferred_count = 1;
+    for index in [2, 0, 1] {
+        selector.start_probe(index, Duration::ZERO, Duration::ZERO);
+        selector.record_reply(index, Duration::ZERO, ProbeReply { height: 1, is_stale: false });
+    }
+    for index in 0..3 {
+        assert!((0..20).all(|wallet| selector.select_endpoint(WalletId(wallet)) == Some(index)));
+        selector.record_failure(index, Duration::ZERO);
+    }
+}

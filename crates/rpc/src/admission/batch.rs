@@ -167,6 +167,9 @@ impl BatchFiller {
                 true => remaining.len().min(MAX_REFUSED_COUNT),
                 false => count_transactions(remaining, max_weight - turn.weight),
             };
+            if is_expired {
+                source.record_overload();
+            }
             let refusals = self.select_refusals(&remaining[..count], is_expired, &mut turn);
             take_slice(&mut job, refusals, &mut turn, batch);
             next_job = if job.transactions.len() > 0 { Some(job) } else { self.queue.pop_job(&turn.client) };

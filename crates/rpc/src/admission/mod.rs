@@ -141,7 +141,9 @@ impl AdmissionQueue {
         let byte_count =
             transactions.iter().fold(OVERHEAD_BYTES, |sum, bytes| sum + bytes.len() + OVERHEAD_BYTES);
         self.discard_abandoned_jobs(client);
-        let _charge = client.try_charge(Resource::SubmissionBytes, byte_count)?;
+        let _charge = client
+            .try_charge(Resource::SubmissionBytes, byte_count)
+            .inspect_err(|_| client.get_source().record_overload())?;
         let job = Job {
             transactions: transactions.into_iter(),
             next_index: 0,
@@ -187,11 +189,24 @@ impl Pipeline {
         let Batch { transactions, turns, predecessors, .. } =
             self.filler.lock().fill_batch(&insertion_lock)?;
         let wait_for_predecessors = || predecessors.iter().for_each(|lock| drop(lock.lock()));
+        let end_indexes = Vec::from_iter(turns.iter().scan(0, |index, turn| {
+            *index +=
+                turn.slices.iter().flat_map(|slice| &slice.refused).filter(|bytes| bytes.is_none()).count();
+            Some(*index)
+        }));
+        let find_source = |index| turns[end_indexes.partition_point(|end| *end <= index)].client.get_source();
         let results = match transactions.is_empty() {
             true => Vec::new(),
-            false => self.node.submit(&transactions, &wait_for_predecessors),
+            false => self
+                .node
+                .submit(&transactions, &wait_for_predecessors, &|index| find_source(index).refuses_gaps()),
         };
         assert_eq!(results.len(), transactions.len(), "Node::submit returns one result per transaction");
+        for (index, result) in results.iter().enumerate() {
+            if matches!(result, Err(Refusal::Unavailable(Unavailable::Overloaded { .. }))) {
+                find_source(index).record_overload();
+            }
+        }
         // A node that inserts nothing need not wait, but the successors rely on the whole chain.
         wait_for_predecessors();
         drop(insertion_guard);
@@ -245,7 +260,7 @@ impl Pipeline {
 }
 
 fn is_overloaded(result: &AdmissionResult) -> bool {
-    matches!(result, Err(Refusal::Unavailable(Unavailable::Overloaded { .. })))
+    matches!(result, Err(Refusal::BehindGap { .. } | Refusal::Unavailable(Unavailable::Overloaded { .. })))
 }
 
 impl AdmissionCounters {

@@ -488,6 +488,7 @@ impl Node for TestChain {
         &self,
         transactions: &[Bytes],
         wait_for_predecessors: &dyn Fn(),
+        _refuses_gap: &dyn Fn(usize) -> bool,
     ) -> Vec<Result<Admission, Refusal>> {
         let check_hook = self.controls.lock().check_hook.clone();
         check_hook.inspect(|hook| hook(self, transactions));

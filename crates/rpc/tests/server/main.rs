@@ -18,6 +18,7 @@ mod protocol;
 mod read_budgets;
 mod reads;
 mod staleness;
+mod standby;
 mod stored_history;
 mod submissions;
 mod subscriptions;

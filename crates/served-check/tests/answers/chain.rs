@@ -256,7 +256,12 @@ impl Producer {
 }
 
 impl Node for TestNode {
-    fn submit(&self, transactions: &[Bytes], _: &dyn Fn()) -> Vec<Result<Admission, Refusal>> {
+    fn submit(
+        &self,
+        transactions: &[Bytes],
+        _: &dyn Fn(),
+        _: &dyn Fn(usize) -> bool,
+    ) -> Vec<Result<Admission, Refusal>> {
         vec![Err(Refusal::ReadOnly); transactions.len()]
     }
 

@@ -271,6 +271,7 @@ impl<'a> Writer<'a> {
             first_sequence: self.rng.random_range(0..1_000),
             transactions,
             early_outcomes,
+            is_standby: false,
         };
         let (validator, commitment) = (self.select_validator(), self.draw_commitment());
         let (mut unreported_count, mut outcome_height, mut finalized_height) =
