@@ -24,6 +24,13 @@ REQUEST_TIMEOUT_S = 10
 # The checker compares every changed balance before it serves its outcomes.
 OUTCOMES_TIMEOUT_S = 3_600
 COLLECTED_LOG_BYTES = 1 << 20
+ROUTE_METRICS = (
+    "inter_site_bytes_total",
+    "relayed_peers",
+    "detoured_peers",
+    "route_changes_total",
+    "relay_failures_total",
+)
 
 
 def request_path(host_name: str, port: int, path: str) -> http.client.HTTPResponse | None:
@@ -200,7 +207,24 @@ class HostRun:
             start_time, end_time = (
                 arguments.start_at + time_s for time_s in (arguments.warmup_seconds, arguments.seconds)
             )
-            write_json(result_path, sample_process(process_id, start_time, end_time))
+            time.sleep(max(0, start_time - time.time()))
+            first_time, first_routes = time.time(), self.read_route_metrics()
+            sample = sample_process(process_id, start_time, end_time)
+            for name, value in self.read_route_metrics().items():
+                if not name.endswith("_total"):
+                    sample[name] = value
+                elif name in first_routes:
+                    sample[name] = value - first_routes[name]
+            if "inter_site_bytes_total" in sample:
+                sample["inter_site_bytes_per_second"] = sample["inter_site_bytes_total"] / (time.time() - first_time)
+            write_json(result_path, sample)
+
+    def read_route_metrics(self) -> dict[str, float]:
+        """Returns those of ROUTE_METRICS that the node exports, or none if it does not answer."""
+        response = request_path(self.host.name, self.get_monitoring_port(), "/metrics")
+        lines = response.read().decode().splitlines() if response else []
+        samples = (line.removeprefix("mesa_network_").partition(" ") for line in lines)
+        return {name: float(value) for name, _, value in samples if name in ROUTE_METRICS}
 
     def send_load(self) -> dict[str, Any]:
         arguments, site = self.arguments, self.host.site

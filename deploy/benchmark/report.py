@@ -94,6 +94,13 @@ class Load:
     def compute_median(self, role: str, field: str) -> float:
         return statistics.median(self.list_samples(role, field).values())
 
+    def sum_route_metric(self, field: str) -> float:
+        """Sums `field` over the validators that ran until the end."""
+        values = [sample[field] for sample in self.machines.values() if field in sample]
+        if not values:
+            raise KeyError(field)
+        return sum(values)
+
     def compute_thread_cores(self, field: str, prefix: str) -> float:
         """Returns the median validator's sum of `field` over the threads whose names start with `prefix`."""
         percents = (validator[field].items() for validator in self.validators.values())
@@ -212,6 +219,15 @@ ROWS: dict[str, Callable[[Load], str]] = {
     "Its machine's idle cores": lambda load: format_number(load.compute_median("validator", "idle_cores")),
     "Mbit/s sent, and MB/s written": lambda load: format_numbers(
         (load.compute_median("validator", field) for field in ("sent_mbit", "written_mb")), ", "
+    ),
+    "Bytes between sites per transaction": lambda load: format_number(
+        load.sum_route_metric("inter_site_bytes_per_second") / max(1, load.report["confirmed_per_second"])
+    ),
+    "Routes at the end: through site relays / on detours": lambda load: " / ".join(
+        f"{load.sum_route_metric(field):,.0f}" for field in ("relayed_peers", "detoured_peers")
+    ),
+    "Detours started or ended / relays avoided": lambda load: " / ".join(
+        f"{load.sum_route_metric(field):,.0f}" for field in ("route_changes_total", "relay_failures_total")
     ),
     "The last validators: until executed / stolen cores / cores running": Load.format_slowest_validators,
     "The correlation of that time with the stolen cores": Load.format_correlation,
