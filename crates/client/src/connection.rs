@@ -320,8 +320,11 @@ impl Transport for &Connection {
         {
             let start_time = Instant::now();
             _permit = permits.acquire().await.ok();
-            // The wait for a permit counts only while the validator is silent.
-            timeout = timeout.saturating_sub(start_time.max(self.meter.get_read_time()).elapsed());
+            // The wait for a permit counts only while the validator is unresponsive. It is also silent while a slow
+            // caller has not yet sent its next requests.
+            if let Some(read_time) = self.meter.find_read_time_before_timeout() {
+                timeout = timeout.saturating_sub(start_time.max(read_time).elapsed());
+            }
         }
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
         let challenge = self.signers.as_ref().map(|_| Hash(rand::random()));

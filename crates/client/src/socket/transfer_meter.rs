@@ -21,6 +21,8 @@ const MAX_TIMEOUT_FACTOR: u32 = 32;
 struct Transfers {
     /// When bytes last arrived.
     read_time: Instant,
+    /// Whether a wait has timed out since then.
+    has_timed_out: bool,
     has_partial_message: bool,
     /// The total time between the first and the last bytes of messages.
     duration: Duration,
@@ -32,8 +34,12 @@ pub(crate) struct TransferMeter(Arc<Mutex<Transfers>>);
 
 impl TransferMeter {
     pub(crate) fn new() -> Self {
-        let transfers =
-            Transfers { read_time: Instant::now(), has_partial_message: false, duration: Duration::ZERO };
+        let transfers = Transfers {
+            read_time: Instant::now(),
+            has_timed_out: false,
+            has_partial_message: false,
+            duration: Duration::ZERO,
+        };
         Self(Arc::new(transfers.into()))
     }
 
@@ -41,8 +47,15 @@ impl TransferMeter {
         self.0.lock().read_time
     }
 
+    /// Returns when bytes last arrived, if a wait has timed out since.
+    pub(crate) fn find_read_time_before_timeout(&self) -> Option<Instant> {
+        let transfers = self.0.lock();
+        transfers.has_timed_out.then_some(transfers.read_time)
+    }
+
     fn record_bytes(&self, byte_count: usize) {
         let (mut transfers, now) = (self.0.lock(), Instant::now());
+        transfers.has_timed_out = false;
         let interval = now - std::mem::replace(&mut transfers.read_time, now);
         if std::mem::replace(&mut transfers.has_partial_message, true) {
             transfers.duration += interval.min(MAX_TIME_PER_BYTE * byte_count as u32);
@@ -61,9 +74,14 @@ impl TransferMeter {
             if let Ok(output) = timeout(remaining, &mut future).await {
                 return Some(output);
             }
-            let extended = limit.saturating_add(self.0.lock().duration - start_duration);
+            let mut transfers = self.0.lock();
+            let extended = limit.saturating_add(transfers.duration - start_duration);
             remaining =
-                extended.min(limit.saturating_mul(MAX_TIMEOUT_FACTOR)).checked_sub(start_time.elapsed())?;
+                extended.min(limit.saturating_mul(MAX_TIMEOUT_FACTOR)).saturating_sub(start_time.elapsed());
+            if remaining.is_zero() {
+                transfers.has_timed_out = true;
+                return None;
+            }
         }
     }
 }

@@ -129,6 +129,26 @@ fn queued_reads_do_not_time_out() {
 }
 
 #[test]
+fn pause_of_the_caller_does_not_count_against_its_queued_reads() {
+    let shell = Shell::start(1);
+    run_test(async {
+        let timeout = Duration::from_secs(3);
+        let client = connect_without_retries(&shell.cluster.get_rpc_address(0), timeout).await;
+        // Each read that has a permit ends in a pause, in which no other is polled, and the validator has nothing to send.
+        let (client, has_paused) = (&client, &std::cell::Cell::new(false));
+        let read_slot = async || {
+            let result = client.read(&GetSlot {}, ReadOptions::CONFIRMED).await;
+            if !has_paused.replace(true) {
+                std::thread::sleep(timeout + Duration::from_secs(1));
+            }
+            result
+        };
+        let reads = join_all((0..2_000).map(|_| read_slot())).await;
+        assert_eq!(reads.into_iter().find_map(Result::err), None);
+    });
+}
+
+#[test]
 fn call_replaces_an_idle_connection_that_a_router_has_dropped() {
     let shell = Shell::start(1);
     run_test(async {
