@@ -35,6 +35,23 @@ Seven validators whose executors run 65,000 tx/s, in three sites 12 ms apart or 
 
 [The overload entry](overload.md#measurements) has the throttle's own gain on real processes.
 
+## The collapse on real machines
+
+On 40 machines, 400,000 tx/s of the reference workload confirmed 123,000 and 161,000 (two runs), where 0.5.0 confirmed all of them on the same hosts. Over two cores of each validator were idle.
+The simulator's executors are serial, so all of their delay is a queue. Real ones are pipelines whose threads wait for cores: a block took 43 to 89 ms even at the low rate. That always looked like a backlog, so each
+measured rate became the next capacity, and the floor fell with it, because a pipeline is busy during its whole latency. The cap on the baseline's rise, above, removed the only way out.
+
+Four simulator cases with slow disks, delays and pauses did not reproduce it. A model of a pipeline in `throttle/tests.rs` does. The share of the capacity that is packed:
+
+| Added latency, and load | A fixed queue of two slots | The queue follows the rate |
+| --- | --- | --- |
+| 30 to 60 ms, 0.8 / 2 times the capacity | 0.78 / 0.96 | 0.80 / 0.92 |
+| 50 to 100 ms | 0.47 / 0.50 | 0.80 / 0.91 |
+| 80 to 160 ms | 0.125 / 0.125 | 0.80 / 0.98 |
+
+No delay tells a queue from a slow machine, but the rate does. So the allowed queue starts at five slots, shrinks to two while the rate stays within 90% of its peak, and doubles otherwise, up to 20. The baseline is measured only while
+no target limits the blocks, which made the periodic halving and the cap unnecessary. Without a memory of the last queue that was too short, the worst case was 0.89.
+
 ## Limits
 
 - The onset is not protected. At four times the capacity, light senders see 279 ms in one site and 460 in three, for about a second. With a first proof of four blocks instead of two long ones, that was 506 and 642.

@@ -1,8 +1,15 @@
 //! Derives a block's cost target from the rate at which a quorum executes (`docs/lanes.md`, "Saturation").
 //!
-//! The signal is a block's **delay** from its certificate to its confirmation, and the **baseline** is the recent minimum
-//! of that. While the delay exceeds the baseline by two slots, the executors have a backlog, so the rate of confirmations
-//! is their **capacity**. Every validator derives the target from its own observations, whether or not it leads.
+//! The signal is a block's **delay** from its certificate to its confirmation, and the **baseline** is its minimum while no
+//! target limits the blocks. If the delay exceeds the baseline by the **allowed queue**, the executors have a backlog, so
+//! the rate of confirmations is their **capacity**. Every validator derives the target from its own observations, whether
+//! or not it leads.
+//!
+//! Slow or starved validators also cause a delay, which no lower target removes. So the allowed queue shrinks only while
+//! the rate of confirmations holds, and grows once that falls (`journal/execution-throttle.md`).
+
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,12 +18,26 @@ use mesa_types::{Block, BlockId, PayloadBuilder, Slot, Transaction};
 
 use crate::pool::RECENT_BLOCK_COUNT;
 
-/// The delay above the baseline, in slots, from which the executors have a backlog.
-const MAX_QUEUED_SLOTS: u32 = 2;
+/// The allowed queue in slots, before an overload has shown that a shorter one keeps the rate.
+const INITIAL_QUEUED_SLOTS: f64 = 5.0;
+const MIN_QUEUED_SLOTS: f64 = 2.0;
+/// If the rate stays low even with this one, the capacity itself has fallen.
+const MAX_QUEUED_SLOTS: f64 = 20.0;
+/// The allowed queue doubles after a period with less than this fraction of the peak rate.
+const MIN_RATE_FRACTION: f64 = 0.9;
+/// Any other period multiplies it by this.
+const QUEUE_DECAY: f64 = 0.625;
+/// It stays above 1.5 times one that was too short, and each period multiplies that bound by this.
+const BOUND_DECAY: f64 = 0.9;
+/// Each period multiplies the peak rate by this, so that one fast period does not count forever.
+const PEAK_DECAY: f64 = 0.99;
+/// The target has limited a period whose blocks have this fraction of it.
+const MIN_LIMITED_FRACTION: f64 = 0.75;
+const PERIOD_SLOTS: u64 = 48;
 /// The leader's site alone moves the delay by as much, so our own executors must be busy for this fraction of the time.
 const BUSY_UTILIZATION: f64 = 0.75;
-/// They need not be from this delay on. They may be faster than the quorum's.
-const MAX_FOREIGN_QUEUED_SLOTS: u32 = 6;
+/// They need not be if the delay is this many slots longer. They may be faster than the quorum's.
+const FOREIGN_QUEUED_SLOTS: u32 = 4;
 /// That many consecutive blocks prove a backlog.
 const BACKLOG_BLOCK_COUNT: usize = 4;
 /// At first two do, if the second took this many slots.
@@ -29,17 +50,14 @@ const MIN_RATE_GAIN: f64 = 1.1;
 const RATE_BLOCK_COUNT: usize = 12;
 /// It also doubles in about 180 blocks, so that it still holds for the next burst.
 const IDLE_GROWTH: f64 = 1.0 / 256.0;
-/// The target is halved for [`PROBE_SLOTS`] in each of these periods, so that a standing queue never enters the baseline.
-const PROBE_PERIOD_SLOTS: u64 = 64;
-const PROBE_SLOTS: u64 = 6;
-/// While our executors stay busy, the baseline rises by at most this, because threads that wait for a core outlast a probe.
-const MAX_BASELINE_RISE_SLOTS: u32 = 2;
+/// A backlog lowers it by at most this fraction per block, because the rate of a few confirmations is noisy.
+const MAX_CAPACITY_DECAY: f64 = 1.0 / 32.0;
 /// The target keeps our own executors busy for at least this fraction of the time. No other validator affects that.
 const MIN_UTILIZATION: f64 = 0.5;
 /// Nor is it ever below the configured one divided by this.
 const MIN_TARGET_DIVISOR: u64 = 32;
 /// A late block takes the targets of up to this many slots.
-const MAX_BLOCK_SLOTS: f64 = 2.0;
+const MAX_BLOCK_SLOTS: f64 = 4.0;
 /// The same for the floor, which must also hold per second while the blocks are rare.
 const MAX_FLOOR_SLOTS: f64 = 16.0;
 /// The utilization covers about this many confirmations.
@@ -91,6 +109,19 @@ struct Usage {
     busy_seconds: f64,
 }
 
+/// The sums of up to [`PERIOD_SLOTS`] slots.
+#[derive(Default)]
+struct Period {
+    start_time: Duration,
+    /// [`Throttle::busy_time`] at `start_time`.
+    start_busy_time: Duration,
+    confirmed_cost: f64,
+    min_delay: Option<Duration>,
+    /// The cost of the new blocks, and their targets.
+    packed_cost: f64,
+    target_cost: f64,
+}
+
 pub(crate) struct Throttle {
     /// The configured cost target.
     max_target: u64,
@@ -98,12 +129,13 @@ pub(crate) struct Throttle {
     unconfirmed: VecDeque<UnconfirmedBlock>,
     /// The last [`RATE_BLOCK_COUNT`] confirmations, newest first.
     confirmed: VecDeque<ConfirmedBlock>,
-    /// The lowest delay in the current probe period, and in the one before.
-    min_delays: [Option<Duration>; 2],
-    /// The lowest baseline since the last probe period in which our executors were not busy.
-    idle_baseline: Duration,
-    /// The time and [`Self::busy_time`] at the start of this probe period.
-    period_start: (Duration, Duration),
+    period: Period,
+    baseline: Option<Duration>,
+    /// The allowed queue.
+    queued_slots: f64,
+    min_queued_slots: f64,
+    /// The highest recent cost per second of a period.
+    peak_rate: f64,
     was_busy: bool,
     /// The total time in which our executors had a block.
     busy_time: Duration,
@@ -128,17 +160,19 @@ fn estimate_cost(block: &Block) -> f64 {
 
 impl Throttle {
     pub fn new(max_target: u64) -> Self {
-        let (progress, unconfirmed, confirmed, min_delays, busy_time, usage, capacity, recent_targets) =
+        let (progress, unconfirmed, confirmed, period, busy_time, usage, capacity, recent_targets) =
             Default::default();
         Self {
             max_target,
-            idle_baseline: Duration::MAX,
-            period_start: Default::default(),
+            baseline: None,
+            queued_slots: INITIAL_QUEUED_SLOTS,
+            min_queued_slots: MIN_QUEUED_SLOTS,
+            peak_rate: 0.0,
             was_busy: false,
             progress,
             unconfirmed,
             confirmed,
-            min_delays,
+            period,
             busy_time,
             usage,
             capacity,
@@ -154,22 +188,32 @@ impl Throttle {
         while self.unconfirmed.pop_back_if(is_abandoned).is_some() {}
         let last_slot = self.unconfirmed.back().map_or(self.progress.confirmed_slot, |last| last.slot);
         for block in chain.iter().filter(|block| block.get_header().slot > last_slot) {
-            let (id, slot, cost) = (block.get_id(), block.get_header().slot, estimate_cost(block));
-            self.recent_targets.truncate(RECENT_BLOCK_COUNT - 1);
-            self.recent_targets
-                .push_front(self.compute_target(slot, Duration::ZERO).unwrap_or(self.max_target));
-            self.usage.byte_count += block.get_payload().len() as f64;
-            self.usage.cost += cost;
-            let certificate_time = (slot <= self.progress.certified_slot).then_some(self.progress.time);
-            self.unconfirmed.push_back(UnconfirmedBlock {
-                id,
-                slot,
-                cost,
-                certificate_time,
-                unexecuted_cost: cost,
-            });
+            self.push_block(
+                block.get_id(),
+                block.get_header().slot,
+                estimate_cost(block),
+                block.get_payload().len(),
+            );
         }
         self.unconfirmed.drain(..self.unconfirmed.len().saturating_sub(MAX_UNCONFIRMED_BLOCKS));
+    }
+
+    fn push_block(&mut self, id: BlockId, slot: Slot, cost: f64, byte_count: usize) {
+        let target = self.compute_target(Duration::ZERO).unwrap_or(self.max_target);
+        self.recent_targets.truncate(RECENT_BLOCK_COUNT - 1);
+        self.recent_targets.push_front(target);
+        self.period.packed_cost += cost;
+        self.period.target_cost += target as f64;
+        self.usage.byte_count += byte_count as f64;
+        self.usage.cost += cost;
+        let certificate_time = (slot <= self.progress.certified_slot).then_some(self.progress.time);
+        self.unconfirmed.push_back(UnconfirmedBlock {
+            id,
+            slot,
+            cost,
+            certificate_time,
+            unexecuted_cost: cost,
+        });
     }
 
     pub fn handle_progress(&mut self, progress: ChainProgress) {
@@ -183,9 +227,6 @@ impl Throttle {
                 self.usage.executed_cost += std::mem::take(&mut block.unexecuted_cost);
             }
         }
-        if progress.confirmed_slot.0 / PROBE_PERIOD_SLOTS > previous.confirmed_slot.0 / PROBE_PERIOD_SLOTS {
-            self.start_probe_period();
-        }
         for block in self.unconfirmed.iter_mut().take_while(|block| block.slot <= progress.certified_slot) {
             block.certificate_time.get_or_insert(time);
         }
@@ -198,23 +239,49 @@ impl Throttle {
                 busy_time: self.busy_time,
             });
         }
-    }
-
-    fn start_probe_period(&mut self) {
-        let (time, busy_time) =
-            std::mem::replace(&mut self.period_start, (self.progress.time, self.busy_time));
-        self.was_busy =
-            self.busy_time - busy_time >= self.progress.time.saturating_sub(time).mul_f64(BUSY_UTILIZATION);
-        if let Some(delay) = self.min_delays[0] {
-            self.idle_baseline = if self.was_busy { self.idle_baseline.min(delay) } else { delay };
-            self.min_delays = [None, Some(delay)];
+        if progress.confirmed_slot.0 / PERIOD_SLOTS > previous.confirmed_slot.0 / PERIOD_SLOTS {
+            self.end_period();
         }
     }
 
-    fn get_baseline(&self) -> Option<Duration> {
-        let max_baseline =
-            self.idle_baseline.saturating_add(self.progress.block_interval * MAX_BASELINE_RISE_SLOTS);
-        Some(self.min_delays.into_iter().flatten().min()?.min(max_baseline))
+    /// Adapts the baseline and the allowed queue.
+    fn end_period(&mut self) {
+        let next =
+            Period { start_time: self.progress.time, start_busy_time: self.busy_time, ..Period::default() };
+        let period = std::mem::replace(&mut self.period, next);
+        let duration = self.progress.time.saturating_sub(period.start_time);
+        self.was_busy = self.busy_time - period.start_busy_time >= duration.mul_f64(BUSY_UTILIZATION);
+        // A validator that catches up confirms faster than the network did.
+        if duration <= self.progress.block_interval * (PERIOD_SLOTS as u32 / 2) {
+            return;
+        }
+        let rate = period.confirmed_cost / duration.as_secs_f64();
+        let is_limited = period.packed_cost >= MIN_LIMITED_FRACTION * period.target_cost;
+        self.peak_rate = rate.max(self.peak_rate * PEAK_DECAY);
+        self.min_queued_slots = MIN_QUEUED_SLOTS.max(self.min_queued_slots * BOUND_DECAY);
+        match self.capacity.filter(|_| is_limited) {
+            None => {
+                self.baseline = period.min_delay.or(self.baseline);
+                self.queued_slots = INITIAL_QUEUED_SLOTS.max(self.queued_slots * QUEUE_DECAY);
+                self.peak_rate = rate.max(self.peak_rate * MIN_RATE_FRACTION);
+            }
+            Some(_) if rate >= MIN_RATE_FRACTION * self.peak_rate => {
+                self.queued_slots = self.min_queued_slots.max(self.queued_slots * QUEUE_DECAY);
+            }
+            Some(_) if self.queued_slots >= MAX_QUEUED_SLOTS => {
+                (self.peak_rate, self.min_queued_slots) = (rate, MIN_QUEUED_SLOTS);
+            }
+            Some(capacity) => {
+                self.min_queued_slots = MAX_QUEUED_SLOTS.min(1.5 * self.queued_slots);
+                self.queued_slots = MAX_QUEUED_SLOTS.min(2.0 * self.queued_slots);
+                self.capacity = Some(capacity.max(self.peak_rate));
+            }
+        }
+    }
+
+    /// Returns the delay above which the executors have a backlog.
+    fn get_allowed_delay(&self) -> Option<Duration> {
+        Some(self.baseline? + self.progress.block_interval.mul_f64(self.queued_slots))
     }
 
     fn record_confirmation(&mut self, block: ConfirmedBlock) {
@@ -224,17 +291,20 @@ impl Throttle {
             self.confirmed.front().filter(|previous| block.time >= previous.time + interval / 2)
         {
             let delay = block.delay.max(previous.delay);
-            self.min_delays[0] = Some(self.min_delays[0].map_or(delay, |min_delay| min_delay.min(delay)));
+            for min_delay in [&mut self.period.min_delay, &mut self.baseline] {
+                *min_delay = Some(min_delay.map_or(delay, |min_delay| min_delay.min(delay)));
+            }
         }
+        self.period.confirmed_cost += block.cost;
         self.confirmed.truncate(RATE_BLOCK_COUNT - 1);
         self.confirmed.push_front(block);
         let Usage { cost, byte_count, executed_cost, busy_seconds } = &mut self.usage;
         [cost, byte_count, executed_cost, busy_seconds]
             .into_iter()
             .for_each(|sum| *sum -= *sum / UTILIZATION_BLOCK_COUNT);
-        if let Some(baseline) = self.get_baseline() {
+        if let Some(allowed_delay) = self.get_allowed_delay() {
             let max_capacity = self.max_target as f64 / interval.as_secs_f64();
-            self.capacity = self.estimate_capacity(baseline).filter(|capacity| *capacity < max_capacity);
+            self.capacity = self.estimate_capacity(allowed_delay).filter(|capacity| *capacity < max_capacity);
         }
     }
 
@@ -268,18 +338,20 @@ impl Throttle {
         (self.max_target / MIN_TARGET_DIVISOR) as f64
     }
 
-    /// Whether our executors were busy in the last probe period.
+    /// Whether our executors were busy in the last period.
     pub fn is_busy(&self) -> bool {
         self.was_busy
     }
 
-    fn estimate_capacity(&self, baseline: Duration) -> Option<f64> {
+    fn estimate_capacity(&self, allowed_delay: Duration) -> Option<f64> {
         let interval = self.progress.block_interval;
         if let Some(rate) = self
-            .measure_backlog_rate(baseline + interval * MAX_QUEUED_SLOTS, BUSY_UTILIZATION)
-            .or_else(|| self.measure_backlog_rate(baseline + interval * MAX_FOREIGN_QUEUED_SLOTS, 0.0))
+            .measure_backlog_rate(allowed_delay, BUSY_UTILIZATION)
+            .or_else(|| self.measure_backlog_rate(allowed_delay + interval * FOREIGN_QUEUED_SLOTS, 0.0))
         {
-            return Some(rate.max(self.compute_floor() / interval.as_secs_f64()));
+            let decayed =
+                self.capacity.map_or(self.peak_rate, |capacity| capacity * (1.0 - MAX_CAPACITY_DECAY));
+            return Some(rate.max(decayed).max(self.compute_floor() / interval.as_secs_f64()));
         }
         let proven_capacity = (self.measure_rate(RATE_BLOCK_COUNT))
             .map_or(0.0, |(rate, utilization)| rate * (MIN_RATE_GAIN + 1.0 - utilization));
@@ -294,19 +366,15 @@ impl Throttle {
         own_target.max(self.get_min_target())
     }
 
-    /// Returns the target of a child of the tip in `slot`, `elapsed` after it, or `None` if the configured one applies.
-    pub fn compute_target(&self, slot: Slot, elapsed: Duration) -> Option<u64> {
-        let (capacity, baseline, interval) =
-            (self.capacity?, self.get_baseline()?, self.progress.block_interval);
+    /// Returns the target of a child of the tip, `elapsed` after it, or `None` if the configured one applies.
+    pub fn compute_target(&self, elapsed: Duration) -> Option<u64> {
+        let (capacity, interval) = (self.capacity?, self.progress.block_interval);
         let uncertified_count =
             self.unconfirmed.iter().filter(|block| block.certificate_time.is_none()).count();
-        let allowed_time = baseline + interval * (MAX_QUEUED_SLOTS + uncertified_count as u32);
+        let allowed_time = self.get_allowed_delay()? + interval * uncertified_count as u32;
         let unconfirmed_cost: f64 = self.unconfirmed.iter().map(|block| block.cost).sum();
         let excess_cost = (unconfirmed_cost - capacity * allowed_time.as_secs_f64()).max(0.0);
-        let has_queue = (self.confirmed.iter().take(BACKLOG_BLOCK_COUNT))
-            .all(|block| block.delay > baseline + interval / 2);
-        let probe_factor = if has_queue && slot.0 % PROBE_PERIOD_SLOTS < PROBE_SLOTS { 0.5 } else { 1.0 };
-        let target = probe_factor * capacity * interval.as_secs_f64() - DRAIN_GAIN * excess_cost;
+        let target = capacity * interval.as_secs_f64() - DRAIN_GAIN * excess_cost;
         let slot_count = elapsed.div_duration_f64(interval).max(1.0);
         let floor = self.compute_floor() * slot_count.min(MAX_FLOOR_SLOTS);
         Some(floor.max(target * slot_count.min(MAX_BLOCK_SLOTS)) as u64)
