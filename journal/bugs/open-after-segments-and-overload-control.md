@@ -20,6 +20,6 @@ Found by reading:
 
 ## Tests that fail on starved cores
 
-`queued_reads_do_not_time_out` failed in both runs that shared the machine with a second test suite, and in neither of the other two. One of its 12,000 reads got no response within 3 s. Three copies on two cores beside six busy loops reproduce that, and on one core they do not. Two guesses did not help, and were dropped: pacing the test's link against the clock, and exempting calls from tokio's cooperative budget. The next one is that a starved node with several threads answers one read far out of order.
+`queued_reads_do_not_time_out` failed on starved cores, through a bug of the client. A read that waited for one of the 1,024 permits was charged the time for which the node had been silent, and a node is also silent while a paused caller has sent nothing. Logging the timed-out call showed a timeout of 0 ns, after three wrong guesses (the test's link, tokio's cooperative budget, and answers out of order). That time now counts only after another call has timed out.
 
-`known_issue_node_gives_a_hold_the_amount_of_a_row` missed its expected failure in the same two runs, probably because the client left the slow, lying proxy. `download_may_take_longer_than_the_request_timeout_unless_it_trickles` failed in one of them.
+`download_may_take_longer_than_the_request_timeout_unless_it_trickles` failed once beside a second test suite.

@@ -95,11 +95,20 @@ fn window_timeout_causes_no_refusal() {
 /// A minority that withholds its votes has the same effect, together with one slow validator.
 #[test]
 fn late_votes_do_not_throttle_a_load_that_leaves_our_executors_mostly_idle() {
-    let faults = vec![(from_millis(2_500), Fault::SlowFsync(vec![4, 5, 6], from_millis(70)))];
-    let (mut simulation, mut flood) = start_simulation(Scenario { faults, ..build_scenario(0) });
-    flood.submit_load(&mut simulation, 0..4, CAPACITY_PER_MS / 3, 900).unwrap();
-    let report = flood.submit_load(&mut simulation, 0..4, CAPACITY_PER_MS / 3, 2_000).unwrap();
-    assert!(report.min_cost_target < CAPACITY_COST && report.refused_count == 0, "{report:?}");
-    // The fault itself delays the last 300 ms of the load.
-    assert!(report.confirmed_count as usize >= 1_700 * (CAPACITY_PER_MS / 3), "{report:?}");
+    // The fault itself delays the end of the load. The shorter one stays within the initial queue.
+    for (fsync_ms, delayed_ms, is_throttled) in [(70, 300, false), (100, 400, true)] {
+        let faults = vec![(from_millis(2_500), Fault::SlowFsync(vec![4, 5, 6], from_millis(fsync_ms)))];
+        let (mut simulation, mut flood) = start_simulation(Scenario { faults, ..build_scenario(0) });
+        flood.submit_load(&mut simulation, 0..4, CAPACITY_PER_MS / 3, 900).unwrap();
+        let report = flood.submit_load(&mut simulation, 0..4, CAPACITY_PER_MS / 3, 2_000).unwrap();
+        assert_eq!(
+            (report.min_cost_target < CAPACITY_COST, report.refused_count),
+            (is_throttled, 0),
+            "{report:?}"
+        );
+        assert!(
+            report.confirmed_count as usize >= (2_000 - delayed_ms) * (CAPACITY_PER_MS / 3),
+            "{report:?}"
+        );
+    }
 }
