@@ -191,12 +191,13 @@ class HostRun:
                 raise BenchmarkError(f"the {self.host.role} has exited:\n{self.node.read_log_tail(2_000)}")
             if self.host.role != "checker":
                 return self.is_serving("127.0.0.1")
-            if has_loaded_state := "replayed" in self.node.read_log_tail(2_000):
-                # The outcomes of a long load need its space.
-                (self.chain_directory / "genesis.snapshot").unlink(missing_ok=True)
-            return has_loaded_state
+            return "replayed" in self.node.read_log_tail(2_000)
 
-        return wait_until(is_ready, deadline - time.monotonic())
+        has_started = wait_until(is_ready, deadline - time.monotonic())
+        # A large genesis is a directory of segments. Its links would keep them on disk after the first rotation.
+        if has_started and (genesis_path := self.chain_directory / "genesis.snapshot").is_dir():
+            shutil.rmtree(genesis_path)
+        return has_started
 
     def run_load(self) -> None:
         arguments = self.arguments

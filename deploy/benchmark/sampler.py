@@ -17,7 +17,8 @@ def read_counters(process_id: int) -> dict[str, float]:
     return {
         "idle_cores": (int(machine[4]) + int(machine[5])) / TICKS_PER_SECOND,
         "stolen_cores": int(machine[8]) / TICKS_PER_SECOND,
-        "sent_mbit": sum(int(fields[9]) for fields in interfaces if fields[0] != "lo") * 8 / 1e6,
+        # The busiest interface, because the packets of a tunnel or a bridge pass through two.
+        "sent_mbit": max(int(fields[9]) for fields in interfaces if fields[0] != "lo") * 8 / 1e6,
         "busy_cores": (int(process[11]) + int(process[12])) / TICKS_PER_SECOND,
         "written_mb": int(transfers["write_bytes"]) / 1e6,
     }
