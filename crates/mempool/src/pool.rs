@@ -71,6 +71,21 @@ impl PooledEntry {
     pub fn is_pending(&self) -> bool {
         self.state == EntryState::Pending
     }
+
+    /// Whether an unconfirmed block has its nonce. This reads no state.
+    #[inline]
+    fn is_in_blocks(&self, wallets: &WalletTable) -> bool {
+        wallets.find_ordered_nonces(self.sequence).is_some_and(|nonces| nonces.contains(&self.nonce))
+    }
+
+    /// Compares it with `tip_nonce`, and returns its length if it has become ordered.
+    #[inline]
+    fn follow_nonce(&mut self, tip_nonce: u64) -> usize {
+        let (was_pending, is_ordered) = (self.is_pending(), self.nonce < tip_nonce);
+        self.is_leading = is_leading_nonce(self.nonce, tip_nonce);
+        self.state = if is_ordered { EntryState::Ordered } else { EntryState::Pending };
+        if was_pending && is_ordered { self.range.len() } else { 0 }
+    }
 }
 
 pub(crate) struct PooledBatch {
@@ -101,25 +116,42 @@ impl PooledBatch {
         [entries.next(), entries.next_back()]
             .into_iter()
             .flatten()
-            .any(|entry| entry.nonce < wallets.predict_nonce(entry.sequence))
+            .any(|entry| entry.is_in_blocks(wallets) || entry.nonce < wallets.predict_nonce(entry.sequence))
     }
 
     pub fn preload_wallets(&self, wallets: &WalletTable) {
         wallets.preload_wallets(self.entries.iter().map(|entry| entry.sequence.wallet));
     }
 
-    /// Compares the entries with the predicted nonces, and returns the length of those that became ordered.
-    fn update_entries(&mut self, wallets: &WalletTable, tip_slot: Slot) -> usize {
+    /// Compares the entries that `is_selected` accepts with the state, and returns the length of those that became ordered.
+    fn compare_entries(
+        &mut self,
+        wallets: &WalletTable,
+        is_selected: impl Fn(&PooledEntry) -> bool,
+    ) -> usize {
+        wallets.preload_wallets(
+            self.entries.iter().filter(|entry| is_selected(entry)).map(|entry| entry.sequence.wallet),
+        );
+        let entries = self.entries.iter_mut().filter(|entry| is_selected(entry));
+        entries.map(|entry| entry.follow_nonce(wallets.predict_nonce(entry.sequence))).sum()
+    }
+
+    /// Follows the predicted nonces, and returns the length of the entries that became ordered. The state is read only for
+    /// the entries that have left the unconfirmed blocks in a rebuild, and for a batch that the confirmed chain has reached.
+    fn update_entries(&mut self, wallets: &WalletTable, is_rebuilt: bool, tip_slot: Slot) -> usize {
         let mut ordered_bytes = 0;
-        self.preload_wallets(wallets);
-        for entry in self.entries.iter_mut().filter(|entry| entry.state != EntryState::Discarded) {
-            let tip_nonce = wallets.predict_nonce(entry.sequence);
-            let is_ordered = entry.nonce < tip_nonce;
-            entry.is_leading = is_leading_nonce(entry.nonce, tip_nonce);
-            if is_ordered && entry.state == EntryState::Pending {
-                ordered_bytes += entry.range.len();
-            }
-            entry.state = if is_ordered { EntryState::Ordered } else { EntryState::Pending };
+        if is_rebuilt {
+            self.compare_entries(wallets, |entry| {
+                entry.state == EntryState::Ordered && !entry.is_in_blocks(wallets)
+            });
+        }
+        for entry in self.entries.iter_mut().filter(|entry| entry.is_pending()) {
+            let nonces =
+                wallets.find_ordered_nonces(entry.sequence).filter(|nonces| nonces.start <= entry.nonce);
+            ordered_bytes += nonces.map_or(0, |nonces| entry.follow_nonce(nonces.end));
+        }
+        if self.is_reached(wallets) {
+            ordered_bytes += self.compare_entries(wallets, PooledEntry::is_pending);
         }
         let has_ended = self.iter_pending().next().is_none();
         self.end_slot = has_ended.then_some(tip_slot);
@@ -339,7 +371,7 @@ impl Pool {
                 let is_reached =
                     || batch.end_slot.is_none() && (*origin == self.validator || batch.is_reached(wallets));
                 if change.is_rebuilt || (change.block_count > 0 && is_reached()) {
-                    ordered_bytes += batch.update_entries(wallets, next_slot);
+                    ordered_bytes += batch.update_entries(wallets, change.is_rebuilt, next_slot);
                 }
                 let is_expired = batch.arrival_slot.0 + BATCH_LIFETIME_SLOTS < next_slot.0;
                 self.dropped_batch_count += u64::from(is_expired && batch.end_slot.is_none());

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
-use mesa_types::{Block, BlockId, Envelope, ExecutedBlock, TransactionSummary};
+use mesa_types::{Block, BlockId, ExecutedBlock, TransactionSummary};
 
 use crate::WalletTable;
 
@@ -70,8 +70,6 @@ impl Prediction {
             self.revert_blocks();
         }
         for block in chain.into_iter().skip(self.applied_blocks.len()) {
-            let envelopes = block.iter_entries().filter_map(Envelope::peek);
-            self.wallets.preload_wallets(envelopes.map(|envelope| envelope.wallet));
             for entry in block.iter_entries() {
                 if let Some(TransactionSummary { sequence, nonce, .. }) = TransactionSummary::peek(entry) {
                     self.wallets.record_ordered(entry, (sequence, nonce), block.get_header().slot);

@@ -102,3 +102,28 @@ fn replays_raise_the_limit_of_a_lane_by_no_more_than_the_blocks_hold() {
     pool.update_lanes(&wallets, empty_blocks, Slot(6), Slot::GENESIS);
     assert_eq!(pool.get_receive_limit(replayer), idle_limit);
 }
+
+#[test]
+fn a_wrong_nonce_in_a_block_does_not_move_the_prediction() {
+    let sequence = WALLET.into();
+    for (nonces, expected) in [
+        (&[9][..], 5),
+        (&[2], 5),
+        (&[6, 7], 5),
+        (&[9, 5], 6),
+        (&[2, 5, 6], 7),
+        (&[4, 5], 6),
+        (&[5, 9, 5, 6], 7),
+        (&[u64::MAX], 5),
+    ] {
+        let mut wallets = build_table(&Wallet { nonce: 5, ..Wallet::default() });
+        nonces
+            .iter()
+            .for_each(|nonce| wallets.record_ordered(&build_entry(*nonce), (sequence, *nonce), Slot(4)));
+        assert_eq!(
+            (wallets.get_nonce(sequence), wallets.predict_nonce(sequence)),
+            (5, expected),
+            "{nonces:?}"
+        );
+    }
+}

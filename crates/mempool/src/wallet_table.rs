@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
+use std::ops::Range;
 
 use foldhash::{HashMap, HashSet};
 use mesa_types::receipt::RECEIPT_HEADER_BYTES;
@@ -21,6 +22,9 @@ const MAX_RECOVERY_RECEIPT_BYTES: usize = RECEIPT_HEADER_BYTES + 21 + 5;
 const RECOVERY_RETENTION_BLOCKS: u64 = 256;
 
 /// The nonces of one sequence that the unconfirmed blocks consume.
+///
+/// The row of a permanent sequence is taken from the entries alone, because reading every sender of every block was most
+/// of this thread's work. [`WalletTable::get_progress`] compares it with the state.
 #[derive(Clone, Copy)]
 struct Progress {
     confirmed_nonce: u64,
@@ -81,19 +85,34 @@ impl WalletTable {
     /// Returns `None` if the wallet does not exist.
     #[inline]
     fn get_progress(&self, sequence: SequenceId) -> Option<Progress> {
-        self.rows.get(&sequence).copied().or_else(|| {
-            let nonce = self.records.get_nonce(sequence)?;
-            Some(Progress { confirmed_nonce: nonce, tip_nonce: nonce, is_trade: false })
-        })
+        let row = self.rows.get(&sequence).copied();
+        if row.is_some() && sequence.is_temporary() {
+            return row;
+        }
+        let nonce = self.records.get_nonce(sequence)?;
+        // A row that starts later has only entries with wrong nonces.
+        let tip_nonce =
+            row.filter(|row| row.confirmed_nonce <= nonce).map_or(nonce, |row| row.tip_nonce.max(nonce));
+        Some(Progress { confirmed_nonce: nonce, tip_nonce, is_trade: false })
+    }
+
+    /// Returns the nonces of `sequence` in the unconfirmed blocks, without a read of the state. A faulty leader can add
+    /// wrong ones, until the confirmation of its block rebuilds the prediction.
+    #[inline]
+    pub(crate) fn find_ordered_nonces(&self, sequence: SequenceId) -> Option<Range<u64>> {
+        self.rows.get(&sequence).map(|row| row.confirmed_nonce..row.tip_nonce)
     }
 
     /// Returns the owner of the allowance that the well-formed `entry` of `sequence` uses.
     #[inline]
     pub(crate) fn identify_sender(&self, sequence: SequenceId, entry: &[u8]) -> SenderId {
-        identify_sender(&self.records, sequence, entry)
+        let (wallet, is_temporary) = (sequence.wallet, sequence.is_temporary());
+        let has_main_key =
+            || self.records.map_wallet(wallet, |record| record.key) == Transaction::peek_sender_key(entry);
+        SenderId { wallet, is_trade: sequence.is_trade() || is_temporary && !has_main_key(), is_temporary }
     }
 
-    /// A row that was read from a later state than the confirmed block's keeps that state's nonce.
+    /// A row that starts after `nonce` keeps its start.
     fn confirm_nonce(&mut self, sequence: SequenceId, nonce: u64) {
         let Entry::Occupied(mut row) = self.rows.entry(sequence) else { return };
         let Progress { confirmed_nonce, tip_nonce, is_trade } = *row.get();
@@ -275,7 +294,7 @@ impl WalletTable {
 
     /// Reads the nonces of `wallets` together, which is faster than one at a time.
     pub(crate) fn preload_wallets(&self, wallets: impl Iterator<Item = WalletId>) {
-        self.records.load_wallets(wallets.filter(|wallet| !self.rows.contains_key(&(*wallet).into())));
+        self.records.load_wallets(wallets);
     }
 
     /// Does the same for the allowances, which a leader needs too.
@@ -290,24 +309,33 @@ impl WalletTable {
     /// Records that `entry` follows the chain tip in `slot`. If it has its sequence's next nonce, it is assumed to
     /// consume it; if it does not, the confirmation of its block rebuilds the prediction.
     pub(crate) fn record_ordered(&mut self, entry: &[u8], (sequence, nonce): (SequenceId, u64), slot: Slot) {
-        let row = match self.rows.entry(sequence) {
-            Entry::Occupied(row) if row.get().tip_nonce == nonce => Some(row.into_mut()),
-            Entry::Vacant(row) if self.records.get_nonce(sequence) == Some(nonce) => {
-                let is_trade = identify_sender(&self.records, sequence, entry).is_trade;
-                Some(row.insert(Progress { confirmed_nonce: nonce, tip_nonce: nonce, is_trade }))
+        let (tip_nonce, is_temporary) = (nonce.saturating_add(1), sequence.is_temporary());
+        match self.rows.entry(sequence) {
+            Entry::Occupied(mut row) if !is_temporary && row.get().tip_nonce == nonce => {
+                row.get_mut().tip_nonce = tip_nonce
             }
-            _ => None,
-        };
-        if let Some(row) = row {
-            row.tip_nonce = nonce.saturating_add(1);
-            if sequence.is_temporary() {
-                let sender = SenderId { wallet: sequence.wallet, is_trade: row.is_trade, is_temporary: true };
-                *self.temporary_entry_counts.entry(sender).or_default() += 1;
+            Entry::Vacant(row) if !is_temporary => {
+                row.insert(Progress { confirmed_nonce: nonce, tip_nonce, is_trade: false });
             }
+            _ => self.record_checked(entry, sequence, nonce),
         }
         if let Some(wallet) = Transaction::peek_key_change(entry) {
             self.key_change_slots.insert(wallet, slot);
         }
+    }
+
+    /// Records `entry` if it has the next nonce of `sequence`. A temporary one takes from its key's shared allowance, so a
+    /// wrong nonce must not count.
+    fn record_checked(&mut self, entry: &[u8], sequence: SequenceId, nonce: u64) {
+        let Some(mut row) = self.get_progress(sequence).filter(|row| row.tip_nonce == nonce) else { return };
+        if sequence.is_temporary() {
+            if row.confirmed_nonce == nonce {
+                row.is_trade = self.identify_sender(sequence, entry).is_trade;
+            }
+            let sender = SenderId { wallet: sequence.wallet, is_trade: row.is_trade, is_temporary: true };
+            *self.temporary_entry_counts.entry(sender).or_default() += 1;
+        }
+        self.rows.insert(sequence, Progress { tip_nonce: nonce.saturating_add(1), ..row });
     }
 
     /// Reverts every call of [`Self::record_ordered`].
@@ -355,12 +383,4 @@ impl WalletTable {
         }
         Validity::Executed
     }
-}
-
-#[inline]
-fn identify_sender(records: &WalletCache, sequence: SequenceId, entry: &[u8]) -> SenderId {
-    let (wallet, is_temporary) = (sequence.wallet, sequence.is_temporary());
-    let has_main_key =
-        || records.map_wallet(wallet, |record| record.key) == Transaction::peek_sender_key(entry);
-    SenderId { wallet, is_trade: sequence.is_trade() || is_temporary && !has_main_key(), is_temporary }
 }

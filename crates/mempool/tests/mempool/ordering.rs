@@ -216,3 +216,15 @@ fn a_block_grows_with_the_time_since_its_parent() {
         );
     }
 }
+
+#[test]
+fn a_validator_that_neither_sends_nor_packs_reads_few_wallets() {
+    // Validator 7 leads none of these windows.
+    let mut network = Network::new(8, LANE_VERSION);
+    network.max_payload_bytes = 100 * 135;
+    (0..1_000).for_each(|wallet| _ = network.submit_nonces(wallet as usize % 2, wallet, 0..1));
+    network.run_slots(16);
+    let read_count = network.read_counts[7].load(std::sync::atomic::Ordering::Relaxed);
+    assert_eq!(network.ledger.count_entries(mesa_types::Code::Applied), 1_000);
+    assert!(read_count < 100, "validator 7 has read {read_count} wallets");
+}

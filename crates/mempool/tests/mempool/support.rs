@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,6 +23,24 @@ pub const LANE_VERSION: u8 = 3;
 /// A block holds about 1,500 transactions of [`build_transaction`].
 const BLOCK_COST_TARGET: u64 = 400_000;
 pub const SLOT_DURATION: Duration = Duration::from_millis(16);
+
+/// Counts the wallets that one mempool reads.
+struct CountingSource(MemoryWallets, Arc<AtomicUsize>);
+
+impl WalletSource for CountingSource {
+    fn read_wallets(&self, wallets: &[WalletId]) -> Vec<Option<Wallet>> {
+        self.1.fetch_add(wallets.len(), Ordering::Relaxed);
+        self.0.read_wallets(wallets)
+    }
+
+    fn read_trade_sequence(&self, wallet: WalletId) -> state::TradeSequence {
+        self.0.read_trade_sequence(wallet)
+    }
+
+    fn read_temporary_nonce(&self, sequence: SequenceId) -> u64 {
+        self.0.read_temporary_nonce(sequence)
+    }
+}
 
 pub struct Network {
     pub mempools: Vec<Mempool>,
@@ -47,6 +66,8 @@ pub struct Network {
     pub faulty_payload: Option<Bytes>,
     /// The fields of each [`Action::ReportOmission`].
     pub omission_reports: Vec<(BlockId, bool)>,
+    /// The wallets that each validator has read from the state.
+    pub read_counts: Vec<Arc<AtomicUsize>>,
     pub chain_id: ChainId,
     source: MemoryWallets,
     rules_version: u8,
@@ -101,8 +122,10 @@ impl Network {
         let committee = Arc::new(Committee::new(&genesis).unwrap());
         let source = MemoryWallets::default();
         source.set_wallets((0..WALLET_COUNT as u32).map(|index| (index, Wallet::default())));
+        let read_counts = Vec::from_iter(keys.iter().map(|_| Arc::<AtomicUsize>::default()));
         let build_mempool = |(index, keys)| {
-            let wallets = WalletTable::new(MIN_FEE, Box::new(source.clone()));
+            let source = CountingSource(source.clone(), read_counts[usize::from(index)].clone());
+            let wallets = WalletTable::new(MIN_FEE, Box::new(source));
             let config = MempoolConfig {
                 committee: committee.clone(),
                 validator: ValidatorId(index),
@@ -123,6 +146,7 @@ impl Network {
             mempools: (0..).zip(keys).map(build_mempool).collect(),
             ledger: Ledger::new(),
             source,
+            read_counts,
             unconfirmed_blocks: VecDeque::new(),
             unconfirmed_block_count: 2,
             next_slot: Slot(4),
