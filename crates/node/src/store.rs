@@ -30,6 +30,8 @@ const SCHEDULE_EPOCH_COUNT: u64 = 3;
 const SNAPSHOT_GROUP_SIZE: u64 = 4;
 /// A small network has smaller groups, so that under a third of it writes at any time.
 const MIN_SNAPSHOT_GROUP_COUNT: u64 = 4;
+/// The history's runs and volumes have this many lengths, each 1% below the last. Few validators then end one at once.
+const HISTORY_STAGGER_COUNT: u64 = 20;
 
 /// Calls `load` with the newest undamaged snapshot, or with the genesis.
 pub fn load_newest_snapshot<T>(
@@ -110,6 +112,7 @@ pub fn build_store_config(settings: &NodeSettings<'_>) -> StoreConfig {
         snapshot_period_slots: period_slots,
         snapshot_phase_slots: period_slots.saturating_mul(u64::from(stagger_index) % group_count)
             / group_count,
+        history_stagger_percent: u64::from(stagger_index) % HISTORY_STAGGER_COUNT,
         ancestor_slot_span: SCHEDULE_EPOCH_COUNT * genesis.epoch_length_windows * Slot::PER_WINDOW,
         history_retention_blocks: tuning.history_retention_blocks,
         prunes_only_archived: tuning.prunes_only_archived(),

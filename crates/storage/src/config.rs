@@ -105,6 +105,8 @@ pub struct StoreConfig {
     pub min_compaction_bytes: u64,
     /// The number of index entries that are kept in memory before they are written as a sorted run.
     pub index_memory_entries: usize,
+    /// Shortens the runs and the volumes by this percentage. Validators with different ones do not write them at once.
+    pub history_stagger_percent: u64,
     /// The read rate of the scrub, unless `max_scrub_duration` needs a higher one. 0 disables the scrub.
     pub scrub_bytes_per_second: u64,
     /// The scrub pauses only while its pass is on course to end within this time.
@@ -116,6 +118,11 @@ pub struct StoreConfig {
 impl StoreConfig {
     pub(crate) fn is_duplicated(&self, manifest: &Manifest) -> bool {
         manifest.get_content_length() <= self.max_duplicated_state_bytes
+    }
+
+    /// Applies `history_stagger_percent` to `length`.
+    pub(crate) fn stagger_length(&self, length: u64) -> u64 {
+        length - length / 100 * self.history_stagger_percent
     }
 
     pub(crate) fn prunes_only_sealed(&self) -> bool {
@@ -149,6 +156,7 @@ impl Default for StoreConfig {
             empty_confirmation_interval: 128,
             min_compaction_bytes: 64 << 20,
             index_memory_entries: 1 << 21,
+            history_stagger_percent: 0,
             scrub_bytes_per_second: 32 << 20,
             max_scrub_duration: Duration::from_secs(86_400),
             scrub_interval: Duration::from_secs(600),

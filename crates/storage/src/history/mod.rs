@@ -311,7 +311,7 @@ impl History {
     ) -> Result<()> {
         let height = parts.block.get_header().height;
         let volume = self.prepare_volume(height, stop)?;
-        let entry_limit = self.config.index_memory_entries;
+        let entry_limit = self.config.stagger_length(self.config.index_memory_entries as u64) as usize;
         let memory_entry_count = match index_entries {
             Some(entries) => volume.append_block(parts, entries, entry_limit)?,
             None => volume.append_block(
@@ -347,7 +347,8 @@ impl History {
     fn prepare_volume(&self, height: u64, stop: &StopSignal) -> Result<Arc<Volume>> {
         if let Some(volume) = self.find_volume(height - 1) {
             if volume.get_receipt_count() < MAX_VOLUME_RECEIPTS
-                && height - volume.files.first_height < self.compute_max_volume_blocks(height)
+                && height - volume.files.first_height
+                    < self.config.stagger_length(self.compute_max_volume_blocks(height))
             {
                 return Ok(volume);
             }

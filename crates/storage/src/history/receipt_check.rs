@@ -7,12 +7,13 @@ use std::ops::Range;
 
 use mesa_types::ReceiptList;
 
-use super::block_file::BlockParts;
+use super::block_file::{BlockMetadata, BlockParts, DATA_FILE};
 use super::height_set::intersect_ranges;
 use super::volume::Volume;
 use super::{Context, History};
-use crate::background::StopSignal;
+use crate::background::{StopSignal, WRITE_PIECE_BYTES};
 use crate::checksum::compute_checksum;
+use crate::direct_io::DirectReader;
 use crate::error::{Result, StorageError};
 use crate::{BlockSummary, StoredBlock};
 
@@ -42,6 +43,28 @@ impl Volume {
         let stored = self.files.read_block(row)?;
         let summary = BlockSummary { header: *stored.block.get_header(), result: stored.result };
         self.context.verify_receipts(&summary, &stored.receipts).map(|()| stored)
+    }
+
+    /// Returns whether the disk has the right receipts at `height`. `reader` bypasses the page cache, whose new pages cost
+    /// more than the hashing. [`Self::has_wrong_receipts`] finds the cause of any other result.
+    fn has_right_receipts(&self, height: u64, reader: &mut Option<DirectReader>) -> bool {
+        let mut compare_hashes = || {
+            let row = self.files.read_row(height).ok().filter(|row| row.derivation.is_none())?;
+            let reader = match reader {
+                Some(reader) => reader,
+                None => reader.insert(DirectReader::open(&self.path.join(DATA_FILE)).ok()?),
+            };
+            let receipts_start = row.get_receipts_offset() - row.data_offset;
+            let length = receipts_start as usize + row.receipts_bytes as usize;
+            let data = reader.read_ahead(row.data_offset, length, length.max(WRITE_PIECE_BYTES)).ok()?;
+            let metadata =
+                BlockMetadata::decode(&data[..row.metadata_bytes as usize], &row, &self.path).ok()?;
+            let bytes = &data[receipts_start as usize..];
+            (compute_checksum(bytes) == metadata.receipts_checksum).then_some(())?;
+            let actual = self.context.compute_receipts_hash?(&ReceiptList::decode(bytes.to_vec()).ok()?);
+            Some(actual == metadata.summary.result.receipts_hash)
+        };
+        compare_hashes() == Some(true)
     }
 
     /// Returns whether the receipts at `height` are readable and wrong. It marks those and unreadable ones for repair.
@@ -102,9 +125,10 @@ impl History {
     /// Reads the stored receipts of `heights`, and returns the first height whose receipts are wrong.
     pub fn find_wrong_receipts(&self, heights: &Range<u64>, stop: &StopSignal) -> Result<Option<u64>> {
         for volume in self.list_volumes().iter().filter(|_| self.context.compute_receipts_hash.is_some()) {
+            let mut reader = None;
             for height in intersect_ranges(heights, &volume.get_heights()) {
                 stop.check_signal()?;
-                if volume.has_wrong_receipts(height)? {
+                if !volume.has_right_receipts(height, &mut reader) && volume.has_wrong_receipts(height)? {
                     return Ok(Some(height));
                 }
             }

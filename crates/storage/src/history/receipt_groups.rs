@@ -4,7 +4,8 @@
 //! because a reader accepts them only if they hash to the block's `receipts_hash`. Earlier releases wrote none, and
 //! a trim can remove those of the first block.
 
-use mesa_types::merkle::{ARITY, DEPTH, hash_node};
+use mesa_crypto::hash_inputs;
+use mesa_types::merkle::{ARITY, DEPTH};
 use mesa_types::{Hash, ReceiptList};
 
 use super::row::{CHUNK_RECEIPTS, Row};
@@ -42,16 +43,22 @@ pub(super) fn compute_group_nodes(receipts: &ReceiptList) -> Vec<Hash> {
     hash_groups(receipts.iter().map(|receipt| receipt.as_bytes()))
 }
 
-fn hash_level(nodes: Vec<Hash>) -> Vec<Hash> {
-    let hash_children = |children: &[Hash]| {
-        hash_node(&std::array::from_fn(|index| children.get(index).copied().unwrap_or_default()))
-    };
-    nodes.chunks(ARITY).map(hash_children).collect()
+fn hash_level(mut nodes: Vec<Hash>) -> Vec<Hash> {
+    nodes.resize(nodes.len().next_multiple_of(ARITY), Hash::ZERO);
+    let groups = nodes.as_chunks::<ARITY>().0;
+    let mut parents =
+        hash_inputs(&Vec::from_iter(groups.iter().map(|children| bytemuck::cast_slice(children))));
+    for (parent, _) in
+        parents.iter_mut().zip(groups).filter(|(_, children)| **children == [Hash::ZERO; ARITY])
+    {
+        *parent = Hash::ZERO;
+    }
+    parents
 }
 
 /// Returns the node above each group of the encoded `receipts`.
 pub(super) fn hash_groups<'a>(receipts: impl Iterator<Item = &'a [u8]>) -> Vec<Hash> {
-    hash_level(hash_level(receipts.map(|receipt| Hash::digest(&[receipt])).collect()))
+    hash_level(hash_level(hash_inputs(&Vec::from_iter(receipts))))
 }
 
 /// Whether `nodes` are those above the groups of a block with `receipts_hash`.

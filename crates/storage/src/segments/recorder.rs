@@ -103,7 +103,8 @@ impl PendingChanges {
     /// Sorts the words, and leaves one change of each, from its first value to its last.
     pub fn merge_words(&mut self) {
         for words in self.words.values_mut() {
-            words.sort_by_key(|word| word.position);
+            // The sort is stable, and skips the bytes in which all positions agree.
+            radsort::sort_by_key(words, |word| word.position);
             words.dedup_by(|later, earlier| {
                 let is_same = later.position == earlier.position;
                 earlier.after = if is_same { later.after } else { earlier.after };
