@@ -21,12 +21,13 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use mesa_types::block::Entries;
-use mesa_types::{PayloadBuilder, SequenceId, Slot, TransactionSummary, ValidatorId};
+use mesa_types::{BlockClock, PayloadBuilder, SequenceId, Slot, TransactionSummary, ValidatorId};
 
 use crate::exchange::MAX_RELAY_GROUP_SIZE;
 use crate::exchange::wire::BatchId;
 use crate::outbox::is_leading_nonce;
 use crate::prediction::TipChange;
+use crate::wallet_table::Validity;
 use crate::{BATCH_BYTES, BATCH_LIFETIME_SLOTS, WalletTable};
 
 /// [`Lane::recent_bytes`] covers about this many blocks.
@@ -63,6 +64,8 @@ pub(crate) struct PooledEntry {
     pub successor_count: u32,
     /// Whether it was near its sequence's nonce at the chain tip, when the two were last compared.
     pub is_leading: bool,
+    /// Whether [`Pool::check_entries`] has found that a block would execute it.
+    is_checked: bool,
     state: EntryState,
 }
 
@@ -83,6 +86,7 @@ impl PooledEntry {
     fn follow_nonce(&mut self, tip_nonce: u64) -> usize {
         let (was_pending, is_ordered) = (self.is_pending(), self.nonce < tip_nonce);
         self.is_leading = is_leading_nonce(self.nonce, tip_nonce);
+        self.is_checked &= !is_ordered;
         self.state = if is_ordered { EntryState::Ordered } else { EntryState::Pending };
         if was_pending && is_ordered { self.range.len() } else { 0 }
     }
@@ -97,6 +101,8 @@ pub(crate) struct PooledBatch {
     pub arrival_slot: Slot,
     /// The tip's slot when the last pending entry ended.
     end_slot: Option<Slot>,
+    /// No entry expires before this slot or time.
+    earliest_expiry: BlockClock,
 }
 
 impl PooledBatch {
@@ -267,18 +273,22 @@ impl Pool {
         wallets: &WalletTable,
     ) -> bool {
         let (mut entries, mut end) = (Vec::with_capacity(frames.len() / MIN_ENTRY_BYTES), 0);
+        let mut earliest_expiry = BlockClock::MAX;
         for entry in Entries::new(&frames) {
             let start = end;
             end += (PayloadBuilder::FRAME_OVERHEAD_BYTES + entry.len()) as u32;
-            let Some(TransactionSummary { sequence, nonce, .. }) = TransactionSummary::peek(entry) else {
+            let Some(TransactionSummary { sequence, nonce, expiry, .. }) = TransactionSummary::peek(entry)
+            else {
                 return false;
             };
+            earliest_expiry.lower_to(expiry);
             entries.push(PooledEntry {
                 sequence,
                 nonce,
                 range: start..end,
                 successor_count: 0,
                 is_leading: false,
+                is_checked: false,
                 state: EntryState::Pending,
             });
         }
@@ -294,7 +304,14 @@ impl Pool {
         for entry in entries.iter_mut().filter(|_| origin == self.validator) {
             entry.is_leading = is_leading_nonce(entry.nonce, wallets.predict_nonce(entry.sequence));
         }
-        let batch = PooledBatch { id, frames, entries, arrival_slot: self.next_slot, end_slot: None };
+        let batch = PooledBatch {
+            id,
+            frames,
+            entries,
+            arrival_slot: self.next_slot,
+            end_slot: None,
+            earliest_expiry,
+        };
         let is_new = !batch.is_reached(wallets);
         // A validator that has missed earlier batches underestimates the lane's rate, which is at most the chain's.
         let margin = self.recent_bytes.min(SOFT_LIMIT_BYTES.saturating_sub(self.byte_count));
@@ -336,18 +353,26 @@ impl Pool {
         self.lanes.remove(&origin);
     }
 
-    /// Discards the pending entries of `origin` for which `is_rejected` holds.
-    pub fn discard_entries(
+    /// Discards the pending entries of `origin` that `check_entry` finds rejected after the block of `confirmed`. It is not
+    /// called again for a valid one, unless that may have expired or `may_be_invalid` holds.
+    pub fn check_entries(
         &mut self,
         origin: ValidatorId,
-        mut is_rejected: impl FnMut(&PooledEntry, &[u8]) -> bool,
+        confirmed: BlockClock,
+        may_be_invalid: bool,
+        mut check_entry: impl FnMut(&PooledEntry, &[u8]) -> Validity,
     ) {
         let batches = self.lanes.get_mut(&origin).into_iter().flat_map(|lane| &mut lane.batches);
         for batch in batches.filter(|batch| batch.end_slot.is_none()) {
+            let is_repeated = may_be_invalid || confirmed.has_reached(batch.earliest_expiry);
             for index in 0..batch.entries.len() {
                 let entry = &batch.entries[index];
-                if entry.state == EntryState::Pending && is_rejected(entry, batch.get_entry_bytes(entry)) {
-                    batch.entries[index].state = EntryState::Discarded;
+                if entry.is_pending() && (is_repeated || !entry.is_checked) {
+                    let validity = check_entry(entry, batch.get_entry_bytes(entry));
+                    batch.entries[index].is_checked = validity == Validity::Executed;
+                    if validity == Validity::Rejected {
+                        batch.entries[index].state = EntryState::Discarded;
+                    }
                 }
             }
         }

@@ -214,6 +214,11 @@ impl WalletTable {
         &self.rekeyed_wallets
     }
 
+    /// Whether the last confirmed block, or an unconfirmed one, may change a key.
+    pub(crate) fn has_key_change(&self) -> bool {
+        !self.rekeyed_wallets.is_empty() || !self.key_change_slots.is_empty()
+    }
+
     /// Whether a signer of `entry` used a key that its wallet does not have in the confirmed state.
     pub(crate) fn has_revoked_key(&self, entry: &[u8]) -> bool {
         Transaction::decode(entry).is_ok_and(|Transaction { body, authorizations, .. }| {
