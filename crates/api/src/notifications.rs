@@ -78,9 +78,7 @@ define_objects! {
         /// Set for `postings` with `guardian`, as in a page of `getPostings`.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub complete_after_height: Option<u64>,
-        /// Set for `postings` with `guardian`, as in a page of `getPostings`.
-        #[serde(default, skip_serializing_if = "Vec::is_empty")]
-        pub new_customers: Vec<WalletId>,
+
     }
 
     /// Ends one subscription, or the connection.

@@ -195,27 +195,16 @@ define_objects! {
         /// omits it in both cases.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub is_restricted: Option<bool>,
-        /// Set by `getPostings` with `guardian`: the blocks up to this height may lack a former customer's postings.
-        /// Release 0.4.0 omits it, and may lack them in any block.
+        /// Set by `getPostings` with `guardian`: the blocks up to this height may lack a former customer's postings. It is
+        /// 0, except on a node of release 0.5.0. Release 0.4.0 omits it, and may lack them in any block.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub complete_after_height: Option<u64>,
-        /// Set by `getPostings` with `guardian`: the wallets whose `set_guardians` names it in the page's blocks, even
-        /// those without a selected posting.
-        #[serde(default, skip_serializing_if = "Vec::is_empty")]
-        pub new_customers: Vec<WalletId>,
     }
 }
 
 impl<T> Page<T> {
     pub fn new(items: Vec<T>, next_cursor: Option<String>) -> Self {
-        Self {
-            items,
-            next_cursor,
-            previous_chain_id: None,
-            is_restricted: None,
-            complete_after_height: None,
-            new_customers: Vec::new(),
-        }
+        Self { items, next_cursor, previous_chain_id: None, is_restricted: None, complete_after_height: None }
     }
 }
 

@@ -71,4 +71,25 @@ impl Client {
             _ => Err(build_error()),
         }
     }
+
+    /// Builds the capture of `amount` from `hold`, with the proven reference of the transaction that placed it.
+    pub async fn build_capture(&self, hold: &HoldInfo, amount: u64) -> Result<Instruction, ClientError> {
+        let HoldInfo { from, to, hold_id, .. } = *hold;
+        let (_, reference) = self.prove_hold_placement(hold, ReadOptions::CONFIRMED).await?;
+        Ok(match reference.is_empty() {
+            true => Instruction::CaptureHold { from, to, hold_id, amount },
+            false => Instruction::CaptureHoldWithReference { from, to, hold_id, amount, reference },
+        })
+    }
+
+    /// Like [`Self::build_capture`], but the rest of `hold` stays live. It needs rules version 5.
+    pub async fn build_partial_capture(
+        &self,
+        hold: &HoldInfo,
+        amount: u64,
+    ) -> Result<Instruction, ClientError> {
+        let HoldInfo { from, to, hold_id, .. } = *hold;
+        let (_, reference) = self.prove_hold_placement(hold, ReadOptions::CONFIRMED).await?;
+        Ok(Instruction::CaptureHoldPart { from, to, hold_id, amount, reference })
+    }
 }

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use mesa_api::methods::{FindWallets, GetBalances, GetSlot, GetTransactionByNonce};
-use mesa_api::{HoldInfo, ReadOptions, Response};
-use mesa_types::{Code, Instruction, PublicKey, Transaction, WalletId};
+use mesa_api::methods::{FindWallets, GetSlot};
+use mesa_api::{ReadOptions, Response};
+use mesa_types::{PublicKey, WalletId};
 
 use crate::{Client, ClientError, Connection};
 
@@ -57,58 +57,5 @@ impl Client {
                 return Ok(wallets);
             }
         }
-    }
-
-    /// Builds the capture of `amount` from `hold`, with the proven reference of the transaction that placed it.
-    pub async fn build_capture(&self, hold: &HoldInfo, amount: u64) -> Result<Instruction, ClientError> {
-        let HoldInfo { from, to, hold_id, .. } = *hold;
-        let payer = self.read(&GetBalances { accounts: vec![from] }, ReadOptions::CONFIRMED).await?;
-        let account = payer.value[0]
-            .ok_or_else(|| ClientError::InvalidInput(format!("account {from} does not exist")))?;
-        let method = GetTransactionByNonce { wallet: account.wallet, nonce: hold_id };
-        let options = ReadOptions::CONFIRMED.with_min_slot(payer.context.slot);
-        let (client, options) = self.find_nonce_chain(method.wallet, hold_id, options).await?;
-        let record = client.read_stored(&method, options).await?.value;
-        let transaction = record.as_ref().map(|record| Transaction::decode(&record.transaction.0)).transpose().map_err(|_| {
-            ClientError::InvalidInput(format!("the transaction of hold {hold_id} has an unknown version or instruction; upgrade the client"))
-        })?;
-        let build_error =
-            || ClientError::InvalidInput(format!("account {from} has placed no hold {hold_id}"));
-        let (record, transaction) = record.as_ref().zip(transaction).ok_or_else(build_error)?;
-        // The id covers the transaction's bytes.
-        let options = ReadOptions::CONFIRMED.with_min_slot(record.slot);
-        let is_applied =
-            client.get_verified_receipt(record.receipt.id, options).await?.value.code == Code::Applied;
-        match transaction.body.instruction {
-            // The wallet of `from` is unproven, so this may be another wallet's transaction.
-            Instruction::PlaceHold { leg, reference, .. }
-                if is_applied && (leg.from, leg.to) == (from, to) =>
-            {
-                Ok(match reference.is_empty() {
-                    true => Instruction::CaptureHold { from, to, hold_id, amount },
-                    false => Instruction::CaptureHoldWithReference { from, to, hold_id, amount, reference },
-                })
-            }
-            _ => Err(build_error()),
-        }
-    }
-
-    /// Like [`Self::build_capture`], but the rest of `hold` stays live. It needs rules version 5.
-    pub async fn build_partial_capture(
-        &self,
-        hold: &HoldInfo,
-        amount: u64,
-    ) -> Result<Instruction, ClientError> {
-        let reference = match self.build_capture(hold, amount).await? {
-            Instruction::CaptureHoldWithReference { reference, .. } => reference,
-            _ => Default::default(),
-        };
-        Ok(Instruction::CaptureHoldPart {
-            from: hold.from,
-            to: hold.to,
-            hold_id: hold.hold_id,
-            amount,
-            reference,
-        })
     }
 }

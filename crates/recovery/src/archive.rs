@@ -58,13 +58,7 @@ pub(crate) fn write_archive(
         return Ok(Vec::new());
     }
     let snapshot = copy_snapshot(index, &directory, base)?;
-    let missing_heights =
-        write_history(index, &directory, log.get_reader(), &snapshot, build_store_config(settings))?;
-    // Another source's record may have the removals of abandoned blocks.
-    if let Some(source_path) = base.path.ancestors().nth(2) {
-        mesa_storage::copy_guardian_removals(source_path, &directory, base.header.height)?;
-    }
-    Ok(missing_heights)
+    write_history(index, &directory, log.get_reader(), &snapshot, build_store_config(settings))
 }
 
 /// Replays the blocks between two snapshots if the receipts of one, or the proof of a validator set, are missing.

@@ -23,6 +23,7 @@ use crate::read_pool::ReadPool;
 use crate::records::{GroupCache, ReceiptCache};
 use crate::subscription::dispatcher::Dispatcher;
 use crate::topics::BlockCache;
+use crate::topics::former_customers::RemovalCache;
 use crate::tracker::Tracker;
 use crate::{AnswerObserver, Node, RpcConfig};
 
@@ -52,6 +53,7 @@ pub(crate) struct Backend {
     /// The old blocks and the groups of receipts that were hashed last.
     pub verified_blocks: ReceiptCache,
     pub verified_groups: GroupCache,
+    pub removal_cache: RemovalCache,
     /// The methods and topics of which a sampled answer was wrong.
     pub withdrawn_methods: RwLock<BTreeSet<String>>,
     pub answer_observer: OnceLock<AnswerObserver>,

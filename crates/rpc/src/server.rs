@@ -78,6 +78,7 @@ impl RpcServer {
             earlier_id_load: Default::default(),
             verified_blocks: Default::default(),
             verified_groups: Default::default(),
+            removal_cache: Default::default(),
             withdrawn_methods: Default::default(),
             answer_observer: Default::default(),
             contradiction_count: Default::default(),

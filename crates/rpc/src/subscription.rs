@@ -118,7 +118,6 @@ impl Subscription {
                     previous_height: start.height,
                     update,
                     complete_after_height: None,
-                    new_customers: Vec::new(),
                 };
                 Ok(Self {
                     request,
@@ -311,9 +310,7 @@ impl Cursor {
                 .map(|summary| (summary.header.slot, summary.result.block_id)),
         };
         position
-            .map(|(slot, block_id)| {
-                self.encode_notification(backend, slot, block_id, Update::Slot, Vec::new())
-            })
+            .map(|(slot, block_id)| self.encode_notification(backend, slot, block_id, Update::Slot))
             .transpose()
     }
 
@@ -338,23 +335,19 @@ impl Cursor {
         }
         let Some(ChainPosition { slot, block_id, .. }) = position else { return Ok(None) };
         self.height = height;
-        self.encode_notification(backend, slot, block_id, Update::Transactions { transactions }, Vec::new())
-            .map(Some)
+        self.encode_notification(backend, slot, block_id, Update::Transactions { transactions }).map(Some)
     }
 
-    /// Returns the notification for `block`, if it has an update or a new customer, or a heartbeat is due.
+    /// Returns the notification for `block`, if it has an update, or a heartbeat is due.
     fn encode_block(&mut self, backend: &Backend, block: &IndexedBlock) -> RpcResult<Option<Bytes>> {
         let header = block.get_header();
         self.height = header.height;
         let is_due =
             header.height == self.start_height || self.notification_time.elapsed() >= HEARTBEAT_INTERVAL;
-        let new_customers = Vec::from_iter(block.list_new_customers(self.get_guardian()));
-        let heartbeat = (is_due || !new_customers.is_empty()).then_some(Update::Slot);
+        let heartbeat = is_due.then_some(Update::Slot);
         let update = block.build_update(backend, &self.request.topic, self.request.commitment)?.or(heartbeat);
         update
-            .map(|update| {
-                self.encode_notification(backend, header.slot, block.get_id(), update, new_customers)
-            })
+            .map(|update| self.encode_notification(backend, header.slot, block.get_id(), update))
             .transpose()
     }
 
@@ -369,12 +362,11 @@ impl Cursor {
         slot: Slot,
         block_id: BlockId,
         mut update: Update,
-        new_customers: Vec<WalletId>,
     ) -> RpcResult<Bytes> {
         restrict_update(backend, &self.client, &self.request.topic, &mut update)?;
         let Self { request: Subscribe { subscription, commitment, .. }, height, previous_height, .. } = *self;
         let (context, block_id) = (Context { slot, height, commitment }, Some(block_id));
-        let complete_after_height = self.get_guardian().map(|_| backend.store.get_removal_start_height());
+        let complete_after_height = self.get_guardian().map(|_| 0);
         encode_update(
             &self.client,
             Notification {
@@ -385,7 +377,6 @@ impl Cursor {
                 previous_height,
                 update,
                 complete_after_height,
-                new_customers,
             },
         )
     }

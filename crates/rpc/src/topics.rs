@@ -1,5 +1,6 @@
 //! Derives a topic's update from a block and its receipts. No state is needed, so any stored height can be replayed.
 
+pub(crate) mod former_customers;
 pub(crate) mod orders;
 mod postings;
 

@@ -18,7 +18,7 @@ mod disk_space;
 mod error;
 mod file_system;
 mod files;
-mod guardian_removals;
+
 mod history;
 mod history_reader;
 mod log;
@@ -48,7 +48,7 @@ pub use file_system::FileSystemInfo;
 #[cfg(feature = "fault-injection")]
 pub use file_system::simulated::{DiskFault, SimulatedFileSystem};
 pub use files::{create_directory, replace_file};
-pub use guardian_removals::copy_guardian_removals;
+
 pub use history::keys::EXTENDED_INDEX_RULES_VERSION;
 pub use history::read_back::ReadBack;
 pub use history::receipt_groups::ReceiptGroup;

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use crate::background::StopSignal;
 use crate::chain::Chain;
 use crate::error::{IoContext, Result, StorageError};
-use crate::guardian_removals::GuardianRemovals;
+
 use crate::history::History;
 use crate::history::scrub::Scrub;
 use crate::history::sealed::HistoryStore;
@@ -202,7 +202,7 @@ impl ChainStore {
                 .transpose()?,
             median_bounds: Default::default(),
             time_descents: TimeDescents::open(directory, config.block_time_rule)?,
-            guardian_removals: GuardianRemovals::open(directory, header.height)?,
+
             log,
             hooks,
             stop: StopSignal::default(),

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use crate::background::{StopSignal, lower_thread_priority};
 use crate::chain::{Chain, ChainEntry};
 use crate::error::{Result, StorageError};
-use crate::guardian_removals::GuardianRemovals;
+
 use crate::history::History;
 use crate::segments::publication::BatchCollector;
 use crate::segments::rotation::Rotation;
@@ -53,7 +53,7 @@ pub(crate) struct Shared {
     pub history_store: Option<crate::history::sealed::HistoryStore>,
     pub median_bounds: crate::history::block_time::MedianBounds,
     pub time_descents: TimeDescents,
-    pub guardian_removals: GuardianRemovals,
+
     pub pins: HeightPins,
     pub changes: ChangeIndexes,
     /// The last height that the history thread has stored.

@@ -344,16 +344,6 @@ impl<'a> Transaction<'a> {
         KEY_CHANGE_TAGS.contains(tag).then(|| Some(Envelope::peek(entry)?.wallet))?
     }
 
-    /// Returns the sender and the guardians of a well-formed `set_guardians`. It decodes no other instruction.
-    #[inline]
-    pub fn peek_guardians(entry: &[u8]) -> Option<(WalletId, Vec<WalletId>)> {
-        const SET_GUARDIANS_TAG: u8 = 25;
-        Self::peek_instruction(entry)?.first().filter(|tag| **tag == SET_GUARDIANS_TAG)?;
-        let body = Transaction::decode(entry).ok()?.body;
-        let Instruction::SetGuardians { guardians, .. } = body.instruction else { return None };
-        Some((body.envelope.wallet, guardians.to_vec()))
-    }
-
     /// Returns the discard cost of `entry`, or 0 if it is malformed. It decodes only the instructions that can have one.
     #[inline]
     pub fn peek_discard_cost(entry: &[u8]) -> u64 {

@@ -1,10 +1,9 @@
 //! `mesa export postings`: writes every finalized change of a balance as one line of JSON.
 
 mod cursor_file;
-mod customers;
+
 mod uncommitted_rows;
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Write;
 use std::os::fd::AsFd;
@@ -18,7 +17,7 @@ use mesa_client::Cursor;
 use mesa_types::ChainId;
 
 use self::cursor_file::CursorFile;
-use self::customers::{describe_gap, describe_removal};
+
 use self::uncommitted_rows::are_rows_in_replay;
 use crate::output::{OutputFormat, escape_json, print_diagnostic};
 use crate::wallet::catalog::Catalog;
@@ -27,10 +26,6 @@ use crate::wallet::network::NetworkArguments;
 
 /// The cursor file is replaced at most this often, because that takes three fsyncs.
 const COMMIT_INTERVAL: Duration = Duration::from_millis(200);
-/// `--follow` looks for former customers this often.
-const CUSTOMER_CHECK_INTERVAL: Duration = Duration::from_secs(10);
-/// The work of a commit and of that check follows the number of customers, so each this many add both intervals again.
-const CUSTOMERS_PER_INTERVAL: usize = 20_000;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -46,7 +41,7 @@ enum Command {
 
 #[derive(clap::Args)]
 struct PostingsArguments {
-    /// Export only the wallets that have this guardian.
+    /// Export only the wallets that have this guardian, and those that had it, up to its removal.
     #[arg(long, value_name = "WALLET", value_parser = parse_wallet)]
     guardian: Option<WalletArgument>,
     /// Export only this asset.
@@ -109,9 +104,7 @@ async fn export_postings(arguments: PostingsArguments, format: OutputFormat) -> 
         CursorFile::open(path, &output, chain_id, filter)
             .with_context(|| format!("cannot use {}", path.display()))
     };
-    let (mut cursor_file, customers) =
-        arguments.cursor_file.as_deref().map(open_cursor_file).transpose()?.unzip();
-    let (mut customers, mut former_customers) = (customers.unwrap_or_default(), BTreeMap::new());
+    let mut cursor_file = arguments.cursor_file.as_deref().map(open_cursor_file).transpose()?;
     let stored_cursor = cursor_file.as_ref().and_then(CursorFile::get_stored_cursor);
     let mut cursor = stored_cursor
         .unwrap_or(Cursor { chain_id: arguments.after_chain, ..Cursor::from_height(arguments.after_height) });
@@ -125,29 +118,20 @@ async fn export_postings(arguments: PostingsArguments, format: OutputFormat) -> 
     };
     // Only a cursor that a node has accepted is stored.
     cursor.chain_id = Some(chain_id);
-    cursor_file.as_mut().map_or(Ok(()), |file| file.commit_rows(cursor, &customers))?;
+    if let Some(file) = cursor_file.as_mut().filter(|file| file.may_lack_customers()) {
+        // The report precedes the commit, so that a crash can only repeat it.
+        eprintln!(
+            "error: the release that exported the blocks up to height {} may have omitted a customer who had left; to find its \
+             postings, export those blocks to another file without --guardian, with a participant's key",
+            cursor.height
+        );
+        file.commit_rows(cursor)?;
+        anyhow::bail!("repeat the command to continue after that height");
+    }
+    cursor_file.as_mut().map_or(Ok(()), |file| file.commit_rows(cursor))?;
     let last_height = if arguments.follow { u64::MAX } else { feed.get_tip_height() };
-    let (mut commit_time, mut check_time, mut row_count) = (Instant::now(), Instant::now(), 0);
-    let mut had_gap = false;
-    loop {
-        let (is_complete, interval_factor) =
-            (cursor.height >= last_height, 1 + (customers.get_count() / CUSTOMERS_PER_INTERVAL) as u32);
-        let is_check_due =
-            arguments.follow && check_time.elapsed() >= CUSTOMER_CHECK_INTERVAL * interval_factor;
-        if let Some(guardian) = filter.guardian.filter(|_| is_complete || is_check_due) {
-            match customers.remove_former_customers(&client, guardian, cursor.height).await {
-                Err(error) if arguments.follow && error.is_retryable() => {
-                    print_diagnostic(format_args!(
-                        "warning: cannot check the customers' guardians yet: {error}"
-                    ));
-                }
-                result => former_customers = result.context("cannot check the customers' guardians")?,
-            }
-            check_time = Instant::now();
-        }
-        if is_complete || !former_customers.is_empty() {
-            break;
-        }
+    let (mut commit_time, mut row_count) = (Instant::now(), 0);
+    while cursor.height < last_height {
         let batch = match feed.receive_batch().await {
             // The client has retried for 15 s. Pruned history does not return.
             Err(error)
@@ -175,40 +159,11 @@ async fn export_postings(arguments: PostingsArguments, format: OutputFormat) -> 
             Some(file) => file.append_rows(&lines)?,
             None => output.write_all(&lines).context("cannot write the output")?,
         }
-        if filter.guardian.is_some() {
-            let complete_after_height = feed.get_complete_after_height();
-            let has_gap = customers.add_batch(&feed, &batch, cursor.height);
-            if !std::mem::replace(&mut had_gap, has_gap) && has_gap {
-                print_diagnostic(format_args!(
-                    "warning: {}",
-                    describe_gap(cursor.height, complete_after_height)
-                ));
-            }
-        }
         (cursor, row_count) = (batch.cursor, row_count + batch.postings.len());
-        if commit_time.elapsed() >= COMMIT_INTERVAL * interval_factor || cursor.height >= last_height {
-            cursor_file.as_mut().map_or(Ok(()), |file| file.commit_rows(cursor, &customers))?;
+        if commit_time.elapsed() >= COMMIT_INTERVAL || cursor.height >= last_height {
+            cursor_file.as_mut().map_or(Ok(()), |file| file.commit_rows(cursor))?;
             commit_time = Instant::now();
         }
-    }
-    if let Some(guardian) = filter.guardian.filter(|_| !former_customers.is_empty()) {
-        // The report precedes the commit, so that a crash can only repeat it.
-        for (wallet, cause) in &former_customers {
-            eprintln!("error: {}", describe_removal(*wallet, guardian, *cause));
-        }
-        cursor_file.as_mut().map_or(Ok(()), |file| file.commit_rows(cursor, &customers))?;
-        let height = cursor.height;
-        let options = match cursor_file {
-            Some(_) => String::new(),
-            None => format!(" with --after-height {height} --after-chain {chain_id}"),
-        };
-        anyhow::bail!(
-            "the other wallets' postings are exported up to height {height}; repeat the command{options} to continue"
-        );
-    }
-    if let Some(file) = cursor_file.as_mut().filter(|_| filter.guardian.is_some()) {
-        // The check has changed the customers.
-        file.commit_rows(cursor, &customers)?;
     }
     cursor_file.map_or(Ok(()), |file| file.check_no_further_bytes())?;
     let height = cursor.height;

@@ -43,9 +43,9 @@ fn payments_and_holds_are_printed_under_their_labels() {
     assert_output(
         &shell,
         "hold place --key carol --to bob --amount 80 --asset EUR --expires-in 1h",
-        "placed hold 1 of 80.00 EUR for wallet 2 until slot *",
+        "placed hold 1 of 80.00 EUR for wallet 2 until *",
     );
-    assert_output(&shell, "hold list bob", "ID FROM TO AMOUNT ASSET EXPIRY\n1 3 2 80.00 EUR slot *");
+    assert_output(&shell, "hold list bob", "ID FROM TO AMOUNT ASSET EXPIRY\n1 3 2 80.00 EUR *");
     assert_output(
         &shell,
         "balance carol --asset EUR",

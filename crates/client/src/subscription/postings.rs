@@ -1,12 +1,12 @@
 //! The postings feed: concurrent pages up to the latest block, and then a subscription.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use mesa_api::limits::MAX_PAGE_POSTINGS;
 use mesa_api::methods::{GetPostings, GetSlot};
-use mesa_api::{Commitment, Context, Posting, PostingFilter, ReadOptions, Topic, Update};
-use mesa_types::WalletId;
+use mesa_api::{Commitment, Context, Posting, PostingFilter, ReadOptions, RpcError, Topic, Update};
+
 use tokio::task::JoinHandle;
 
 use crate::checks::require;
@@ -29,15 +29,8 @@ pub struct PostingBatch {
     pub cursor: Cursor,
 }
 
-/// The postings of whole blocks.
-struct RangeOutput {
-    postings: Vec<Posting>,
-    last_height: u64,
-    /// The highest of its pages.
-    complete_after_height: Option<u64>,
-    has_mixed_pages: bool,
-    new_customers: BTreeSet<WalletId>,
-}
+/// The postings of whole blocks, and the last of their heights.
+type RangeOutput = (Vec<Posting>, u64);
 
 /// The read of the blocks after the preceding range. Its output ends at a height up to `last_height`.
 struct RangeRead {
@@ -60,9 +53,7 @@ pub struct PostingFeed {
     height: u64,
     /// The latest block that was read from the server.
     tip: Context,
-    complete_after_height: Option<u64>,
-    has_mixed_pages: bool,
-    new_customers: BTreeSet<WalletId>,
+
     range_blocks: u64,
     max_range_count: usize,
     ranges: VecDeque<RangeRead>,
@@ -86,9 +77,7 @@ impl Client {
             filter,
             height,
             tip,
-            complete_after_height: None,
-            has_mixed_pages: false,
-            new_customers: BTreeSet::new(),
+
             range_blocks,
             max_range_count: MAX_CONCURRENT_RANGES,
             ranges: VecDeque::new(),
@@ -110,6 +99,17 @@ impl Client {
     }
 }
 
+/// Fails unless a node's answer for a guardian has the former customers in the blocks after `after_height`.
+fn check_former_customers(complete_after_height: Option<u64>, after_height: u64) -> Result<(), ClientError> {
+    if complete_after_height.is_some_and(|height| height <= after_height) {
+        return Ok(());
+    }
+    Err(RpcError::from_permanent_gap(format!(
+        "the node runs release 0.5.0 or earlier, and may omit a former customer after height {after_height}; use an upgraded node"
+    ))
+    .into())
+}
+
 /// Reads pages up to `last_height`, or until they have a page of rows in whole blocks.
 async fn read_range(
     client: Client,
@@ -117,8 +117,7 @@ async fn read_range(
     options: ReadOptions,
     last_height: u64,
 ) -> Result<RangeOutput, ClientError> {
-    let (mut postings, mut complete_after_height) = (Vec::<Posting>::new(), Some(0));
-    let (mut new_customers, mut has_mixed_pages) = (BTreeSet::new(), false);
+    let mut postings = Vec::<Posting>::new();
     loop {
         let mesa_api::Response { context, value: page } = client.read(&request, options).await?;
         require!(
@@ -135,32 +134,17 @@ async fn read_range(
             "the page after cursor {:?} repeats an earlier one",
             request.cursor
         );
+        if request.guardian.is_some() {
+            check_former_customers(page.complete_after_height, request.after_height)?;
+        }
         postings.extend(page.items);
-        new_customers.extend(page.new_customers);
-        has_mixed_pages |= request.cursor.is_some() && page.complete_after_height != complete_after_height;
-        complete_after_height =
-            complete_after_height.zip(page.complete_after_height).map(|(first, second)| first.max(second));
         request.cursor = page.next_cursor;
         match &postings[..] {
-            _ if request.cursor.is_none() => {
-                return Ok(RangeOutput {
-                    postings,
-                    last_height,
-                    complete_after_height,
-                    has_mixed_pages,
-                    new_customers,
-                });
-            }
+            _ if request.cursor.is_none() => return Ok((postings, last_height)),
             [first, .., last] if postings.len() >= MAX_PAGE_POSTINGS && first.height < last.height => {
                 let height = last.height - 1;
                 postings.truncate(postings.partition_point(|posting| posting.height <= height));
-                return Ok(RangeOutput {
-                    postings,
-                    last_height: height,
-                    complete_after_height,
-                    has_mixed_pages,
-                    new_customers,
-                });
+                return Ok((postings, height));
             }
             _ => {}
         }
@@ -171,24 +155,6 @@ impl PostingFeed {
     /// Returns the height of the latest block when the feed was opened or last asked for it.
     pub fn get_tip_height(&self) -> u64 {
         self.tip.height
-    }
-
-    /// Returns the `completeAfterHeight` of the last batch: its blocks up to that height may lack the postings of a wallet
-    /// that has removed the filter's guardian. It is `None` without a guardian, and for a node of release 0.4.0.
-    pub fn get_complete_after_height(&self) -> Option<u64> {
-        self.complete_after_height
-    }
-
-    /// Returns whether the pages of the last batch differ in their `completeAfterHeight`, as after a failover.
-    /// `get_complete_after_height` then returns the highest.
-    pub fn has_mixed_pages(&self) -> bool {
-        self.has_mixed_pages
-    }
-
-    /// Returns the `newCustomers` of the last batch: the wallets that have named the filter's guardian in its blocks. It
-    /// may also have those of some later blocks.
-    pub fn get_new_customers(&self) -> &BTreeSet<WalletId> {
-        &self.new_customers
     }
 
     /// Waits for the next blocks. It is safe to cancel, and to call again after an error.
@@ -212,9 +178,11 @@ impl PostingFeed {
             }
             Some(subscription) => {
                 let notification = subscription.receive_notification().await?;
-                self.complete_after_height = notification.complete_after_height;
-                self.has_mixed_pages = false;
-                self.new_customers = BTreeSet::from_iter(notification.new_customers);
+                if self.filter.guardian.is_some() {
+                    // The next call must not continue after the refused block.
+                    check_former_customers(notification.complete_after_height, self.height)
+                        .inspect_err(|_| self.subscription = None)?;
+                }
                 match notification.update {
                     Update::Postings { postings } => {
                         (postings, notification.context.height, notification.block_id)
@@ -255,15 +223,8 @@ impl PostingFeed {
             true => self.max_range_count.div_ceil(2),
             false => MAX_CONCURRENT_RANGES.min(self.max_range_count + 1),
         };
-        let RangeOutput {
-            postings,
-            last_height: height,
-            complete_after_height,
-            has_mixed_pages,
-            new_customers,
-        } = result.map_err(|error| ClientError::from_transport("a validator", error))??;
-        (self.complete_after_height, self.new_customers) = (complete_after_height, new_customers);
-        self.has_mixed_pages = has_mixed_pages;
+        let (postings, height) =
+            result.map_err(|error| ClientError::from_transport("a validator", error))??;
         let last_height = self.ranges.pop_front().map_or(height, |range| range.last_height);
         let block_count = height - self.height;
         let target_count = block_count * MAX_PAGE_POSTINGS as u64 / 2 / postings.len().max(1) as u64;

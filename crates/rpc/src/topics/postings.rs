@@ -1,7 +1,6 @@
 //! The postings feed: one decoded row for each change of a balance (`journal/postings.md`).
 
 use std::cmp::Ordering;
-use std::collections::BTreeSet;
 
 use mesa_api::limits::MAX_PAGE_POSTINGS;
 use mesa_api::methods::GetPostings;
@@ -11,7 +10,7 @@ use mesa_api::{
 use mesa_served_check::{AuditedOwner, Execution};
 use mesa_storage::{ReadLevel, StateView};
 use mesa_types::state::Account;
-use mesa_types::{AccountId, BlockHeader, Code, Event, Instruction, ReceiptView, Transaction, WalletId};
+use mesa_types::{AccountId, BlockHeader, Event, Instruction, ReceiptView, Transaction};
 use rustc_hash::FxHashMap;
 
 use super::{IndexedBlock, read_block};
@@ -22,6 +21,8 @@ use crate::records::verify_receipts;
 /// A page ends once this many bytes of receipts were read for it. A block counts as at least `MIN_BLOCK_BYTES`.
 const PAGE_RECEIPT_BYTE_TARGET: usize = 8 << 20;
 const MIN_BLOCK_BYTES: usize = 2 << 10;
+/// The first rules version with the event `guardians_changed`.
+const GUARDIAN_EVENT_RULES_VERSION: u8 = 7;
 
 struct CachedAccount {
     record: Account,
@@ -45,6 +46,14 @@ fn read_account(backend: &Backend, views: &[StateView], id: AccountId) -> RpcRes
     record.ok_or_else(|| backend.report_contradiction(format!("account {id} has a posting but no record")))
 }
 
+fn describe_missing_events(header: &BlockHeader) -> RpcError {
+    RpcError::from_permanent_gap(format!(
+        "block {} has rules version {}, and only version {GUARDIAN_EVENT_RULES_VERSION} records who has removed a guardian; read \
+         the earlier blocks without guardian, as a participant, or from a node of release 0.5.0",
+        header.height, header.rules_version
+    ))
+}
+
 /// The accounts that have a posting in some receipts of one block.
 struct AccountCache<'a> {
     backend: &'a Backend,
@@ -58,7 +67,7 @@ impl<'a> AccountCache<'a> {
         backend: &'a Backend,
         filter: PostingFilter,
         commitment: Commitment,
-        block_height: u64,
+        header: &BlockHeader,
         receipts: impl Iterator<Item = ReceiptView<'r>>,
     ) -> RpcResult<Self> {
         let mut ids = Vec::new();
@@ -69,35 +78,45 @@ impl<'a> AccountCache<'a> {
         }
         ids.sort_unstable();
         ids.dedup();
-        let views @ [_, latest] = &open_views(backend, commitment);
+        let views = open_views(backend, commitment);
+        let (latest, latest_height) = (&views[1], views[1].get_position().height);
         let mut records = Vec::with_capacity(ids.len());
         for &id in &ids {
-            records.push(read_account(backend, views, id)?);
+            records.push(read_account(backend, &views, id)?);
         }
         let wallets = Vec::from_iter(
             records.iter().map(|(record, _)| filter.guardian.and_then(|_| latest.get_wallet(record.wallet))),
         );
-        let accounts = records.into_iter().zip(wallets).map(|((record, height), wallet)| {
-            let find_end_index = |guardian| {
-                let policy = latest.get_policy(&wallet?)?;
-                if policy.get_guardians().contains(&guardian) {
-                    return Some(u32::MAX);
-                }
+        let (mut accounts, mut undecided_ids) = (FxHashMap::default(), Vec::new());
+        accounts.reserve(ids.len());
+        for (id, ((record, height), wallet)) in ids.into_iter().zip(records.into_iter().zip(wallets)) {
+            let mut is_selected = filter.asset.is_none_or(|asset| asset == record.asset);
+            if let Some(guardian) = filter.guardian.filter(|_| is_selected) {
+                // A policy is never removed, so a wallet without one has never had a guardian.
+                let policy = wallet.and_then(|wallet| latest.get_policy(&wallet));
+                is_selected = policy.is_some_and(|policy| policy.get_guardians().contains(&guardian));
+                undecided_ids.extend((policy.is_some() && !is_selected).then_some(id));
+            }
+            let end_index = if is_selected { u32::MAX } else { 0 };
+            accounts.insert(id, CachedAccount { record, height, end_index, audit: None });
+        }
+        drop(views);
+        let mut cache = Self { backend, commitment, accounts };
+        if let Some(guardian) = filter.guardian.filter(|_| !undecided_ids.is_empty()) {
+            let wallets = Vec::from_iter(undecided_ids.iter().map(|id| cache.get_account(*id).record.wallet));
+            let removals = backend.find_removals(guardian, &wallets, header.height..=latest_height)?;
+            for (id, removal) in undecided_ids.into_iter().zip(removals) {
                 // A former guardian gets only the postings that it was allowed to read before its removal.
-                let removal = backend.store.find_guardian_removal(record.wallet, guardian)?;
-                match removal.height.cmp(&block_height) {
-                    Ordering::Greater => Some(u32::MAX),
-                    Ordering::Equal => Some(removal.index + 1),
-                    Ordering::Less => None,
-                }
-            };
-            let end_index = match filter.asset.is_none_or(|asset| asset == record.asset) {
-                true => filter.guardian.map_or(Some(u32::MAX), find_end_index).unwrap_or(0),
-                false => 0,
-            };
-            CachedAccount { record, height, end_index, audit: None }
-        });
-        Ok(Self { backend, commitment, accounts: ids.into_iter().zip(accounts).collect() })
+                cache.get_account(id).end_index =
+                    match removal.map(|removal| (removal.height.cmp(&header.height), removal.index)) {
+                        Some((Ordering::Greater, _)) => u32::MAX,
+                        Some((Ordering::Equal, index)) => index + 1,
+                        _ if header.rules_version >= GUARDIAN_EVENT_RULES_VERSION => 0,
+                        _ => return Err(describe_missing_events(header)),
+                    };
+            }
+        }
+        Ok(cache)
     }
 
     fn get_account(&mut self, id: AccountId) -> &mut CachedAccount {
@@ -212,17 +231,6 @@ impl<'a> AccountCache<'a> {
 }
 
 impl IndexedBlock {
-    /// Returns the wallets whose applied `set_guardians` names `guardian`. This needs no record of removals.
-    pub(crate) fn list_new_customers(&self, guardian: Option<WalletId>) -> BTreeSet<WalletId> {
-        let Some(guardian) = guardian else { return BTreeSet::new() };
-        let (block, receipts, _) = self.get_parts();
-        let select_sender = |(entry, receipt): (_, ReceiptView<'_>)| {
-            let (wallet, guardians) = Transaction::peek_guardians(entry)?;
-            (receipt.get_code() == Code::Applied && guardians.contains(&guardian)).then_some(wallet)
-        };
-        block.iter_entries().zip(receipts.iter()).filter_map(select_sender).collect()
-    }
-
     /// Returns the checked rows of the receipts from `first_index` on. If it stops at `row_limit` rows, it also returns
     /// the index of the last receipt.
     pub(super) fn select_postings(
@@ -241,7 +249,7 @@ impl IndexedBlock {
             let verified = reference.needs_verified_receipts(height).then(verify).transpose()?;
             let unread_receipts = receipts.iter().skip(first_index as usize);
             let (mut cache, mut rows) = (
-                AccountCache::load_accounts(backend, filter, commitment, height, unread_receipts)?,
+                AccountCache::load_accounts(backend, filter, commitment, header, unread_receipts)?,
                 Vec::new(),
             );
             for (entry_index, receipt) in (0..).zip(receipts.iter()).skip(first_index as usize) {
@@ -280,7 +288,7 @@ impl HistoryRead for GetPostings {
         let mut cursor =
             backend.parse_cursor(self.cursor.as_deref())?.map_or(start, |cursor| cursor.max(start));
         let end = (self.max_height.unwrap_or(u64::MAX).min(context.height), u32::MAX);
-        let (mut items, mut new_customers, mut byte_count) = (Vec::new(), BTreeSet::new(), 0);
+        let (mut items, mut byte_count) = (Vec::new(), 0);
         while cursor < end && items.len() < limit && byte_count < PAGE_RECEIPT_BYTE_TARGET {
             let (height, index) =
                 cursor.1.checked_add(1).map_or((cursor.0 + 1, 0), |index| (cursor.0, index));
@@ -292,12 +300,11 @@ impl HistoryRead for GetPostings {
             let (rows, last_index) =
                 block.select_postings(backend, filter, context.commitment, index, limit - items.len())?;
             items.extend(rows);
-            new_customers.extend(block.list_new_customers(self.guardian));
+
             byte_count += block.get_parts().1.as_bytes().len().max(MIN_BLOCK_BYTES);
             cursor = (height, last_index.unwrap_or(u32::MAX));
         }
         let page = Page::new(items, (cursor < end).then(|| backend.format_cursor(cursor)));
-        let complete_after_height = self.guardian.map(|_| backend.store.get_removal_start_height());
-        Ok(Page { complete_after_height, new_customers: Vec::from_iter(new_customers), ..page })
+        Ok(Page { complete_after_height: self.guardian.map(|_| 0), ..page })
     }
 }

@@ -247,6 +247,7 @@ async fn list_disclosures(fixture: &Fixture, requests: &[(&str, Value)], wallet:
 #[tokio::test(flavor = "multi_thread")]
 async fn each_method_and_topic_shows_a_wallet_only_to_its_owner_its_guardian_and_participants() {
     let fixture = start_fixture(build_private_config()).await;
+    fixture.chain.controls.lock().rules_version = Some(7);
     let requests = confirm_activity(&fixture);
     let document = mesa_api::build_openrpc_document();
     let topics = document["components"]["schemas"]["Topic"]["oneOf"].as_array().unwrap().iter();

@@ -11,6 +11,7 @@ use mesa_storage::ReceiptLocation;
 use mesa_types::*;
 use serde_json::json;
 
+use crate::access::build_guardians;
 use crate::chain::ROOT_DEPTH;
 use crate::support::*;
 
@@ -172,7 +173,7 @@ async fn read_feed(client: &Client, filter: PostingFilter, heights: std::ops::Ra
 #[tokio::test]
 async fn postings_are_decoded_and_filtered_alike_in_pages_and_notifications() {
     let fixture = Fixture::start().await;
-    fixture.chain.controls.lock().rules_version = Some(5);
+    fixture.chain.controls.lock().rules_version = Some(7);
     let guardians = ShortList::try_from_iter([WalletId(0)]).unwrap();
     let instruction = Instruction::SetGuardians { guardians, threshold: 1, requires_approval: false };
     fixture
@@ -224,7 +225,7 @@ async fn postings_are_decoded_and_filtered_alike_in_pages_and_notifications() {
 #[tokio::test]
 async fn guardian_filter_selects_a_former_customer_up_to_its_removal() {
     let fixture = Fixture::start().await;
-    fixture.chain.controls.lock().rules_version = Some(5);
+    fixture.chain.controls.lock().rules_version = Some(7);
     let sign_policy = |wallet, nonce, guardian, threshold| {
         let guardians = ShortList::try_from_iter([WalletId(guardian)]).unwrap();
         let instruction = Instruction::SetGuardians { guardians, threshold, requires_approval: false };
@@ -257,14 +258,75 @@ async fn guardian_filter_selects_a_former_customer_up_to_its_removal() {
         let notification = subscription.receive_notification().await.unwrap();
         assert_eq!(notification.update, Update::Postings { postings: page.items[3..].to_vec() });
         assert_eq!([page.complete_after_height, notification.complete_after_height], [Some(0); 2]);
-        assert_eq!([page.new_customers, notification.new_customers], [[WalletId(2)]; 2]);
-        // No posting has this asset.
-        let topic = Topic::Postings(PostingFilter { asset: Some(AssetId(2)), ..filter });
-        let mut subscription = client.subscribe(topic, Commitment::Confirmed, Some(1)).await.unwrap();
-        let notification = subscription.receive_notification().await.unwrap();
-        assert_eq!((notification.update, notification.new_customers), (Update::Slot, vec![WalletId(2)]));
         store_blocks(&fixture);
     }
+}
+
+/// Returns the wallet of each debit for guardian 0 after `after_height`.
+async fn read_debited_customers(fixture: &Fixture, after_height: u64) -> Result<Vec<u32>, Option<ErrorCode>> {
+    let mut request: GetPostings =
+        serde_json::from_value(json!({"afterHeight": after_height, "guardian": 0, "asset": 1})).unwrap();
+    let mut wallets = Vec::new();
+    loop {
+        let page = fixture
+            .connection
+            .read(&request, ReadOptions::CONFIRMED)
+            .await
+            .map_err(|error| error.get_code())?
+            .value;
+        wallets.extend(page.items.iter().map(|posting| posting.wallet.0));
+        request.cursor = page.next_cursor;
+        if request.cursor.is_none() {
+            return Ok(wallets);
+        }
+    }
+}
+
+#[tokio::test]
+async fn former_customer_is_selected_behind_many_removals_by_other_wallets() {
+    let fixture = Fixture::start().await;
+    fixture.chain.controls.lock().rules_version = Some(7);
+    let sign_policy = |wallet, nonce: u64| {
+        fixture.sign_instruction(wallet, nonce, build_guardians(&[0][..usize::from(nonce.is_multiple_of(2))]))
+    };
+    fixture.chain.confirm_block(&[sign_policy(1, 0)]);
+    fixture.chain.confirm_block(&[sign_policy(1, 1), sign_policy(1, 2), fixture.sign_transfer(1, 3, 5)]);
+    let flood = |nonces: std::ops::Range<u64>| {
+        fixture.chain.confirm_block(&Vec::from_iter(nonces.map(|nonce| sign_policy(2, nonce))))
+    };
+    flood(0..2500);
+    fixture.chain.confirm_block(&[
+        fixture.sign_transfer(1, 4, 5),
+        sign_policy(1, 5),
+        fixture.sign_transfer(1, 6, 5),
+    ]);
+    flood(2500..5000);
+    let height =
+        fixture.chain.confirm_block(&[fixture.sign_transfer(1, 7, 5), fixture.sign_transfer(2, 5000, 5)]);
+    // The second read extends the cached removals to earlier blocks, and the third one to later blocks.
+    assert_eq!(read_debited_customers(&fixture, height - 1).await, Ok(vec![]));
+    assert_eq!(read_debited_customers(&fixture, 0).await, Ok(vec![1, 1]));
+    fixture.chain.confirm_block(&[sign_policy(1, 8), sign_policy(1, 9)]);
+    assert_eq!(read_debited_customers(&fixture, 0).await, Ok(vec![1; 4]));
+}
+
+#[tokio::test]
+async fn guardian_filter_refuses_an_earlier_version_that_may_have_a_former_customer() {
+    let fixture = Fixture::start().await;
+    fixture.chain.controls.lock().rules_version = Some(6);
+    let sign_policy = |wallet, nonce, guardians: &[u32]| {
+        fixture.sign_instruction(wallet, nonce, build_guardians(guardians))
+    };
+    fixture.chain.confirm_block(&[
+        sign_policy(1, 0, &[0]),
+        fixture.sign_transfer(1, 1, 5),
+        sign_policy(1, 2, &[]),
+    ]);
+    fixture.chain.confirm_block(&[sign_policy(2, 0, &[0]), fixture.sign_transfer(2, 1, 5)]);
+    fixture.chain.controls.lock().rules_version = Some(7);
+    fixture.chain.confirm_block(&[fixture.sign_transfer(1, 3, 5), sign_policy(2, 2, &[])]);
+    assert_eq!(read_debited_customers(&fixture, 0).await, Err(Some(ErrorCode::HistoryUnavailable)));
+    assert_eq!(read_debited_customers(&fixture, 1).await, Ok(vec![2]));
 }
 
 #[tokio::test]

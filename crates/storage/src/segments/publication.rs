@@ -168,7 +168,7 @@ impl Publisher {
             .verify_manifest(manifest)
             .map_err(|reason| StorageError::Inconsistent { reason })?;
         self.secure_history(shared, height)?;
-        shared.guardian_removals.save_record(height);
+
         let result = shared
             .rotation
             .check_repaired(directory)

@@ -30,7 +30,7 @@ impl ChainStore {
             return Err(StorageError::OutOfOrder { height, expected: tip.block_id, actual: parent_id });
         }
         drop(chain);
-        self.shared.guardian_removals.add_block(&self.shared, &block);
+
         self.shared.changes.wallets.add_delta(height, &block.delta.wallets);
         self.shared.changes.accounts.add_delta(height, &block.delta.accounts);
         self.shared.base.add_books(&block.delta);

@@ -100,9 +100,9 @@ fn this_release_writes_the_committed_bytes() {
         files.retain(|name, _| {
             !name.starts_with("snapshots") || name.extension().is_some_and(|suffix| suffix == "sidecar")
         });
-        // The first release has no such files.
+        // The first release has no such file.
         files.remove(Path::new("checkpoints"));
-        files.remove(Path::new("history/guardian-removals"));
+
         // The number of zeros after a segment's last batch is not part of the format.
         for (_, segment) in files.iter_mut().filter(|(name, _)| is_segment(name)) {
             while segment.pop_if(|byte| *byte == 0).is_some() {}

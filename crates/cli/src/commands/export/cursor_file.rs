@@ -16,20 +16,11 @@ use mesa_client::Cursor;
 use mesa_types::ChainId;
 use serde::{Deserialize, Serialize};
 
-use super::customers::Customers;
-
-const VERSION: u32 = 1;
+/// Version 1 is that of releases 0.4.0 and 0.5.0, which had further fields.
+const VERSION: u32 = 2;
 const ROW_PREFIX: &[u8] = br#"{"height":"#;
 
 /// The content of the cursor file.
-#[derive(Serialize, Deserialize)]
-struct Content<C> {
-    #[serde(flatten)]
-    customers: C,
-    #[serde(flatten)]
-    progress: Progress,
-}
-
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Progress {
     version: u32,
@@ -45,6 +36,8 @@ pub struct CursorFile {
     path: PathBuf,
     filter: PostingFilter,
     stored: Option<Progress>,
+    /// Whether an earlier release has left the output without checking it for former customers.
+    may_lack_customers: bool,
     output_path: PathBuf,
     output: File,
     /// The same file, if this user may read it. An inherited output is open only for writing, and may be writable by no
@@ -81,14 +74,13 @@ fn find_intact_length(output: &File, committed_bytes: u64) -> std::io::Result<u6
 }
 
 impl CursorFile {
-    /// Locks `output`, and reads the cursor file at `path` if it exists. It does not create that. Also returns its
-    /// customers.
+    /// Locks `output`, and reads the cursor file at `path` if it exists. It does not create that.
     pub fn open(
         path: &Path,
         output: &File,
         chain_id: ChainId,
         filter: PostingFilter,
-    ) -> anyhow::Result<(Self, Customers)> {
+    ) -> anyhow::Result<Self> {
         ensure!(
             output.metadata()?.is_file(),
             "--cursor-file needs --out or `>> FILE`, because rows in a pipe cannot be withdrawn after a crash"
@@ -107,16 +99,28 @@ impl CursorFile {
         let mut output = output.try_clone()?;
         output.seek(SeekFrom::End(0))?;
         let metadata = output.metadata()?;
-        let content: Option<Content<serde_json::Map<_, _>>> = match std::fs::read(path) {
+        let content: Option<serde_json::Value> = match std::fs::read(path) {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => None,
             text => Some(serde_json::from_slice(&text?).context("it is not a cursor file")?),
         };
-        let (stored, customers) = content.map(|content| (content.progress, content.customers)).unzip();
+        let stored =
+            content.as_ref().map(Progress::deserialize).transpose().context("it is not a cursor file")?;
+        // Release 0.4.0 never checked, and release 0.5.0 kept these fields until it had.
+        let is_unchecked = |content: serde_json::Value| {
+            let has_field = |name| content.get(name).is_some();
+            content["version"] == 1
+                && (!has_field("customers")
+                    || ["gap", "rejoin_window", "rejoined_wallets", "unchecked_wallets"]
+                        .into_iter()
+                        .any(has_field))
+        };
+        let may_lack_customers = filter.guardian.is_some() && content.is_some_and(is_unchecked);
         let verified_bytes = stored.map_or(metadata.len(), |stored| stored.output_bytes);
         let mut file = Self {
             path: path.into(),
             filter,
             stored,
+            may_lack_customers,
             output_path,
             output,
             reader,
@@ -133,9 +137,9 @@ impl CursorFile {
                 last_byte == *b"\n",
                 "the output ends within a line; remove that line, or use another output"
             );
-            return Ok((file, Customers::default()));
+            return Ok(file);
         };
-        ensure!(version == VERSION, "its version is {version}, expected {VERSION}");
+        ensure!((1..=VERSION).contains(&version), "its version is {version}, expected 1 to {VERSION}");
         ensure!(
             cursor.chain_id == Some(chain_id),
             "it belongs to another chain; finish that export from the chain's archive"
@@ -156,17 +160,11 @@ impl CursorFile {
             file.output.set_len(file.total_bytes)?;
             file.output.seek(SeekFrom::End(0))?;
         }
-        let fields = customers.unwrap_or_default();
-        let customers = match file.reader.as_ref() {
-            // A cursor file of release 0.4.0 lacks that field.
-            Some(mut reader) if filter.guardian.is_some() && !fields.contains_key("customers") => {
-                reader.rewind()?;
-                Customers::from_rows(BufReader::new(reader.take(verified_bytes)))
-                    .context("cannot read the output")?
-            }
-            _ => serde_json::from_value(fields.into()).context("it is not a cursor file")?,
-        };
-        Ok((file, customers))
+        Ok(file)
+    }
+
+    pub fn may_lack_customers(&self) -> bool {
+        self.may_lack_customers
     }
 
     pub fn get_stored_cursor(&self) -> Option<Cursor> {
@@ -266,13 +264,13 @@ impl CursorFile {
     }
 
     /// Stores that the output has the rows up to `cursor`.
-    pub fn commit_rows(&mut self, cursor: Cursor, customers: &Customers) -> anyhow::Result<()> {
+    pub fn commit_rows(&mut self, cursor: Cursor) -> anyhow::Result<()> {
         self.output.sync_data().context("cannot write the output")?;
         self.check_output()?;
         let (filter, output_inode) = (self.filter, self.output.metadata()?.ino());
         let progress =
             Progress { version: VERSION, cursor, filter, output_inode, output_bytes: self.verified_bytes };
-        mesa_files::replace_file(&self.path, &serde_json::to_vec(&Content { customers, progress })?)
+        mesa_files::replace_file(&self.path, &serde_json::to_vec(&progress)?)
             .with_context(|| format!("cannot write {}", self.path.display()))?;
         self.stored = Some(progress);
         Ok(())
