@@ -28,26 +28,29 @@ pub trait Record: Pod + PartialEq + Send + Sync {
     fn unpack_record(packed: Self::Packed) -> Option<Self>;
 }
 
-/// A wallet with a trade key is wide.
+const WIDE_NONCE: u32 = u32::MAX;
+
+/// `key || nonce:u32 || last_account:u32`. A wallet with a larger nonce, a trade key or a policy is wide.
 impl Record for Wallet {
-    type Packed = [u64; 6];
+    type Packed = [u64; 5];
 
     #[inline]
-    fn pack_record(&self) -> [u64; 6] {
+    fn pack_record(&self) -> [u64; 5] {
         let key: [u64; 4] = bytemuck::cast(self.key);
-        let nonce = if self.trade_key == PublicKey::default() { self.nonce } else { u64::MAX };
-        [key[0], key[1], key[2], key[3], nonce, bytemuck::cast([self.last_account.0, self.policy])]
+        let is_narrow = self.trade_key == PublicKey::default() && self.policy == 0;
+        let nonce = u32::try_from(self.nonce).ok().filter(|_| is_narrow).unwrap_or(WIDE_NONCE);
+        [key[0], key[1], key[2], key[3], bytemuck::cast([nonce, self.last_account.0])]
     }
 
     #[inline]
-    fn unpack_record([key @ .., nonce, indexes]: [u64; 6]) -> Option<Self> {
-        let [last_account, policy]: [u32; 2] = bytemuck::cast(indexes);
-        (nonce != u64::MAX).then(|| Self {
+    fn unpack_record([key @ .., counters]: [u64; 5]) -> Option<Self> {
+        let [nonce, last_account]: [u32; 2] = bytemuck::cast(counters);
+        (nonce != WIDE_NONCE).then(|| Self {
             key: bytemuck::cast(key),
             trade_key: PublicKey::default(),
-            nonce,
+            nonce: nonce.into(),
             last_account: AccountId(last_account),
-            policy,
+            policy: 0,
         })
     }
 }
@@ -231,6 +234,6 @@ mod tests {
 
     #[test]
     fn every_bit_of_a_record_is_kept_and_only_wide_records_are_in_the_map() {
-        assert_eq!((count_packed_bits::<Wallet>(), count_packed_bits::<Account>()), (384, 128));
+        assert_eq!((count_packed_bits::<Wallet>(), count_packed_bits::<Account>()), (320, 128));
     }
 }

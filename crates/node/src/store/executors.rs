@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Instant;
 
 use mesa_auditor::Auditor;
 use mesa_guard::{Guard, GuardConfig, GuardEvent, SharedState};
@@ -59,7 +60,9 @@ pub struct GuardedState {
 
 impl LoadedState {
     pub(super) fn read(path: &Path) -> mesa_storage::Result<Self> {
+        let start_time = Instant::now();
         let (snapshot, auditor, digests) = PackedSnapshot::read_with_auditor(path)?;
+        tracing::info!(height = snapshot.header.height, duration = ?start_time.elapsed(), "read and hashed the state");
         Ok(Self { snapshot, auditor, digests })
     }
 
