@@ -26,8 +26,8 @@ pub enum FaultKind {
     TransientOutput(OutputFault),
     /// The primary's verifier accepts every signature.
     ForgedSignature,
-    /// The auditor takes a wrong fee.
-    AuditorBug,
+    /// A bug in the auditor's programs or in its overlay.
+    Auditor(mesa_auditor::Fault),
     /// Transfers create value in both executors alike.
     CreateValue,
     /// Execution pauses once.
@@ -78,11 +78,11 @@ impl OutputFault {
 /// A name is not that of a [`FaultKind`].
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "fault kind is {0:?}, expected scheduler-race, first-pass-race, forged-signature, auditor-bug, create-value, \
-     remove-gate, \
-     stall:MS, or one of stale-read, early-release, lost-write, wrong-merkle-node, program-bug, wrong-receipt, \
-     delta-missing-record, delta-extra-record, delta-wrong-record, delta-missing-market and unhashed-code, \
-     optionally prefixed with transient-"
+    "fault kind is {0:?}, expected scheduler-race, forged-signature, auditor-bug, auditor-early-release, \
+     auditor-wrong-overlay, auditor-skipped-undo, create-value, remove-gate, stall:MS, or one of stale-read, \
+     early-release, lost-write, wrong-merkle-node, program-bug, wrong-receipt, delta-missing-record, \
+     delta-extra-record, delta-wrong-record, delta-missing-market and unhashed-code, optionally prefixed with \
+     transient-"
 )]
 pub struct UnknownFault(String);
 
@@ -111,7 +111,10 @@ impl FromStr for FaultKind {
             "scheduler-race" => Some(Self::SchedulerRace),
             "first-pass-race" => Some(Self::FirstPassRace),
             "forged-signature" => Some(Self::ForgedSignature),
-            "auditor-bug" => Some(Self::AuditorBug),
+            "auditor-bug" => Some(Self::Auditor(mesa_auditor::Fault::WrongFee)),
+            "auditor-early-release" => Some(Self::Auditor(mesa_auditor::Fault::OverlayReleasesEarly)),
+            "auditor-wrong-overlay" => Some(Self::Auditor(mesa_auditor::Fault::OverlayCorruptsRecords)),
+            "auditor-skipped-undo" => Some(Self::Auditor(mesa_auditor::Fault::OverlaySkipsUndo)),
             "create-value" => Some(Self::CreateValue),
             "remove-gate" => Some(Self::RemoveGate),
             _ => (parse_ledger_fault(name).map(Self::Ledger))
@@ -232,7 +235,7 @@ impl FaultInjector {
                     faults.output_fault = Some(fault)
                 }
                 FaultKind::ForgedSignature => faults.forged_chain_id = Some(chain_id),
-                FaultKind::AuditorBug => faults.auditor_fault = Some(mesa_auditor::Fault::WrongFee),
+                FaultKind::Auditor(fault) => faults.auditor_fault = Some(fault),
                 FaultKind::CreateValue => {
                     faults.ledger_fault = Some(LedgerFault::CreateValue);
                     faults.auditor_fault = Some(mesa_auditor::Fault::TransferCreatesValue);

@@ -15,10 +15,14 @@ fn copy_groups<R: Record>(table: &SharedTable<R>, group_length: usize, groups: &
 
 impl GroupSource for BaseGroups {
     fn copy_groups(&self, table: GroupedTable, groups: &[u32], bytes: &mut [u8]) {
+        #[cfg(feature = "fault-injection")]
+        BaseFault::WrongBalance.run_if_active(&self.0, table, groups);
         match table {
             GroupedTable::Wallets => copy_groups(&self.0.wallets, table.get_group_length(), groups, bytes),
             GroupedTable::Accounts => copy_groups(&self.0.accounts, table.get_group_length(), groups, bytes),
         }
+        #[cfg(feature = "fault-injection")]
+        BaseFault::ChangedSibling.run_if_active(&self.0, table, groups);
     }
 
     fn prefetch_groups(&self, table: GroupedTable, groups: &[u32]) {
@@ -33,5 +37,49 @@ impl GroupSource for BaseGroups {
 
     fn get_height(&self) -> u64 {
         self.0.get_height()
+    }
+}
+
+/// A write to the base tables that no block has made. It adds 1 to the balances of each group that the auditor copies.
+#[cfg(feature = "fault-injection")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum BaseFault {
+    /// The write precedes the copy.
+    WrongBalance,
+    /// The write follows the copy, and so precedes the rehashing of the group.
+    ChangedSibling,
+}
+
+#[cfg(feature = "fault-injection")]
+static ACTIVE_FAULT: std::sync::OnceLock<BaseFault> = std::sync::OnceLock::new();
+
+#[cfg(feature = "fault-injection")]
+impl BaseGroups {
+    /// Activates the fault `name` until the process ends.
+    pub fn activate_fault(name: &str) -> Result<(), String> {
+        let fault = match name {
+            "wrong-balance" => BaseFault::WrongBalance,
+            "changed-sibling" => BaseFault::ChangedSibling,
+            _ => {
+                return Err(format!("the base fault is {name:?}, expected wrong-balance or changed-sibling"));
+            }
+        };
+        ACTIVE_FAULT.set(fault).map_err(|_| "a base fault is already active".to_owned())
+    }
+}
+
+#[cfg(feature = "fault-injection")]
+impl BaseFault {
+    fn run_if_active(self, base: &BaseTables, table: GroupedTable, groups: &[u32]) {
+        if table != GroupedTable::Accounts || ACTIVE_FAULT.get() != Some(&self) {
+            return;
+        }
+        let group_length = table.get_group_length() as u32;
+        for index in groups.iter().flat_map(|group| (group * group_length..).take(group_length as usize)) {
+            if let Some(mut account) = base.accounts.get_record(index as usize) {
+                account.balance += 1;
+                base.accounts.set_record(index, &account);
+            }
+        }
     }
 }

@@ -17,6 +17,7 @@ use crate::support::{
 
 const OPERATOR_EUR: AccountId = AccountId(1);
 const CAROL_EUR: AccountId = AccountId(10);
+const RESTART_MESSAGE: &str = "a restart is required to load the state from the disk";
 
 fn start_cluster() -> PaymentCluster {
     let mut network = PaymentCluster::start(Tuning { core_count: Some(1), ..Tuning::default() });
@@ -34,6 +35,10 @@ pub fn inject_fault(network: &PaymentCluster, kind: &str, indexes: std::ops::Ran
 
 /// Signs a payment of one cent from carol. A halted validator may report no nonce, so tests sign before the halt.
 fn sign_payment(network: &PaymentCluster) -> Base64 {
+    sign_payments(network, 1).remove(0)
+}
+
+fn sign_payments(network: &PaymentCluster, count: usize) -> Vec<Base64> {
     let key_file = network.cluster.get_directory().read_wallet("carol").unwrap();
     let leg = Leg { from: CAROL_EUR, to: OPERATOR_EUR, amount: 1 };
     network.runtime.block_on(async {
@@ -41,7 +46,8 @@ fn sign_payment(network: &PaymentCluster) -> Base64 {
             Client::connect(&[network.cluster.get_rpc_address(0)], ClientOptions::default()).await.unwrap();
         let wallet = Wallet::open(client, key_file.wallet.unwrap(), key_file.key).await.unwrap();
         let transfer = Instruction::Transfer { leg, reference: Reference::default() };
-        Base64(wallet.sign_instructions(vec![transfer]).await.unwrap()[0].bytes.clone())
+        let transactions = wallet.sign_instructions(vec![transfer; count]).await.unwrap();
+        transactions.iter().map(|transaction| Base64(transaction.bytes.clone())).collect()
     })
 }
 
@@ -291,7 +297,7 @@ fn a_wrong_delta_is_vetoed_before_any_client_sees_it() {
 #[test]
 fn a_wrong_committer_on_every_validator_serves_no_wrong_balance_and_causes_restarts() {
     let mut network = PaymentCluster::start(build_tuning());
-    let (payment, balance) = (sign_payment(&network), read_operator_balance(&network));
+    let (payments, balance) = (sign_payments(&network, 10), read_operator_balance(&network));
     let incident_directory = network.get_data_path(0).join("incidents");
     inject_fault(&network, "store:delta-missing-record", 0..VALIDATOR_COUNT);
     network.confirm_payments(0);
@@ -310,25 +316,85 @@ fn a_wrong_committer_on_every_validator_serves_no_wrong_balance_and_causes_resta
         .unwrap();
 
     // The fault ends with its process, and no snapshot derives from the base, so the restart repairs that.
-    assert_payment_causes_restarts(&mut network, payment, balance);
+    assert_payments_cause_restarts(&mut network, &payments, balance);
     network.wait_for_log_line(0, "rebuilding the chain store");
     assert!(!list_files(&incident_directory, "json").is_empty());
 }
 
-/// Checks that every validator restarts by itself at `payment`, which uses the first group of accounts, and that the
-/// payment then applies once to the operator's `balance`.
-fn assert_payment_causes_restarts(network: &mut PaymentCluster, payment: Base64, balance: u64) {
-    // By then no overlay hides the base.
-    (0..VALIDATOR_COUNT).for_each(|index| network.wait_for_blocks(index, 10));
-    assert!(submit_payment(network, 0, &payment).contains("pending"));
-    for index in 0..VALIDATOR_COUNT {
-        network.wait_for_log_line(index, "a restart is required to load the state from the disk");
-    }
+/// Submits `payments` in separate blocks until every validator has restarted by itself. They use the first group of accounts,
+/// whose reads may be refused meanwhile. Each must then apply once to the operator's `balance`.
+fn assert_payments_cause_restarts(network: &mut PaymentCluster, payments: &[Base64], balance: u64) {
+    let payment_count = (1..=payments.len()).find(|count| {
+        // A restart can close the connection, or drop an earlier payment.
+        drop(network.runtime.block_on(async {
+            let connection = Connection::connect(&network.cluster.get_rpc_address(0)).await?;
+            connection.call(&Submit { transactions: payments[..*count].to_vec() }).await
+        }));
+        (0..VALIDATOR_COUNT).for_each(|index| network.wait_for_blocks(index, 10));
+        (0..VALIDATOR_COUNT).all(|index| read_log(network, index).contains(RESTART_MESSAGE))
+    });
+    let payments = &payments[..payment_count.expect("every validator restarts")];
     network.cluster.wait_until_ready().unwrap();
-    confirm_payment(network, payment);
-    assert_eq!(read_operator_balance(network), balance + 1);
+    payments.iter().for_each(|payment| confirm_payment(network, payment.clone()));
+    assert_eq!(read_operator_balance(network), balance + payments.len() as u64);
     network.confirm_payments(2);
     (0..VALIDATOR_COUNT).for_each(|index| network.assert_has_payments(index));
+    assert_audit_passes(network);
+}
+
+fn assert_base_fault_causes_restarts(kind: &str) {
+    let mut network = start_cluster();
+    let (payments, balance) = (sign_payments(&network, 10), read_operator_balance(&network));
+    inject_fault(&network, kind, 0..VALIDATOR_COUNT);
+    assert_payments_cause_restarts(&mut network, &payments, balance);
+}
+
+/// Activates `kind` on every validator, and confirms payments until each has logged `message`. Then all must serve the right
+/// balance and records.
+fn assert_overlay_fault_is_survived(kind: &str, message: &str) {
+    let mut network = start_cluster();
+    inject_fault(&network, kind, 0..VALIDATOR_COUNT);
+    let has_occurred = (0..100).any(|_| {
+        // An overlay matters only to a block that closely follows another.
+        (0..2).for_each(|_| network.confirm_payments(0));
+        (0..VALIDATOR_COUNT).for_each(|index| network.assert_has_payments(index));
+        (0..VALIDATOR_COUNT).all(|index| read_log(&network, index).contains(message))
+    });
+    assert!(has_occurred, "{kind} has not occurred on every validator");
+    assert_audit_passes(&network);
+}
+
+/// Checks that an auditor with its own copy of the state accepts the finalized chain.
+fn assert_audit_passes(network: &PaymentCluster) {
+    let mut command = Command::new(PROGRAM);
+    command.args(["audit", "--output", "json", "--rpc", &network.cluster.get_rpc_address(0), "--genesis"]);
+    let output = command.arg(network.cluster.get_directory().get_genesis_path()).output().unwrap();
+    assert!(output.status.success(), "{}", parse_output(&output));
+}
+
+#[test]
+fn a_wrong_balance_in_every_base_causes_restarts_and_no_wrong_result() {
+    assert_base_fault_causes_restarts("base:wrong-balance");
+}
+
+#[test]
+fn a_sibling_that_changes_after_its_verification_in_every_base_causes_restarts_and_no_wrong_result() {
+    assert_base_fault_causes_restarts("base:changed-sibling");
+}
+
+#[test]
+fn an_early_release_in_every_auditor_causes_restarts_and_no_wrong_result() {
+    assert_overlay_fault_is_survived("auditor-early-release", RESTART_MESSAGE);
+}
+
+#[test]
+fn a_wrong_overlay_in_every_auditor_causes_restarts_and_no_wrong_result() {
+    assert_overlay_fault_is_survived("auditor-wrong-overlay", RESTART_MESSAGE);
+}
+
+#[test]
+fn an_early_release_in_every_primary_is_settled_by_the_tie_break() {
+    assert_overlay_fault_is_survived("transient-early-release", "the tie-break settled a veto");
 }
 
 #[test]

@@ -16,8 +16,8 @@ use crate::division::append_noops;
 use crate::replay::build_logged;
 use crate::support::{TestGuard, append_block, append_random_block, assert_same_result, build_genesis};
 
-const LEDGER_FAULTS: [&str; 5] =
-    ["stale-read", "lost-write", "wrong-merkle-node", "program-bug", "wrong-receipt"];
+const LEDGER_FAULTS: [&str; 6] =
+    ["stale-read", "early-release", "lost-write", "wrong-merkle-node", "program-bug", "wrong-receipt"];
 
 /// Each fault that changes no hash, with a part of its halt reason.
 const OUTPUT_FAULTS: [(&str, &str); 5] = [
@@ -193,6 +193,7 @@ fn assert_persistent_bugs_halt(padding_count: usize) {
     // The fault, the expected index, and whether a correct build replays to the auditor's result.
     for (kind, expected_index, is_auditor_correct) in [
         ("stale-read", Some(2), true),
+        ("early-release", Some(0), true),
         ("lost-write", Some(1), true),
         ("wrong-merkle-node", None, true),
         ("program-bug", Some(4), true),
@@ -227,6 +228,27 @@ fn assert_persistent_bugs_halt(padding_count: usize) {
         assert!(test.execute_block(&expected).is_empty(), "{kind}: a halted guard executes nothing");
         test.assert_tip(&parent);
         TestGuard::start(&parent).assert_executes(&expected);
+    }
+}
+
+#[test]
+fn a_bug_in_the_auditors_overlay_releases_no_later_result() {
+    for kind in ["auditor-early-release", "auditor-wrong-overlay", "auditor-skipped-undo"] {
+        for has_gate in [true, false] {
+            let (test, mut chain) = start_with_fault(kind);
+            if !has_gate {
+                inject_fault(&test, "remove-gate", Slot(0), None);
+            }
+            let mut sibling_chain = chain.clone();
+            test.assert_executes(&append_target_block(&mut chain, PADDING_COUNT));
+            let executed = match kind {
+                "auditor-skipped-undo" => append_target_block(&mut sibling_chain, 0),
+                _ => append_target_block(&mut chain, PADDING_COUNT),
+            };
+            let events = test.execute_block(&executed);
+            assert!(events.is_empty(), "{kind}: events are {events:?}, expected none");
+            assert_eq!(test.mismatches.try_iter().count(), 1, "{kind}");
+        }
     }
 }
 

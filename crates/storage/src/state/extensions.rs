@@ -14,7 +14,7 @@ use mesa_types::{LogPosition, StateDelta, TermsHash, WalletId};
 use parking_lot::RwLock;
 
 use super::GlobalTables;
-use super::table::Table;
+use super::Table;
 use super::table_index::{RecordIndex, TableIndex};
 use super::view::{StateView, get_record};
 use crate::error::{Result, StorageError};

@@ -6,8 +6,8 @@ use mesa_types::state::{Hold, Order, Seat, TableDelta};
 use mesa_types::{AccountId, MarketId, Side, StateDelta, WalletId};
 use parking_lot::MutexGuard;
 
+use super::Table;
 use super::indexes::{LevelOrders, OrderIndex};
-use super::table::Table;
 use super::table_index::{IndexState, RecordIndex, TableIndex};
 use super::view::{StateView, find_market_delta, get_record};
 use crate::error::{Result, StorageError};

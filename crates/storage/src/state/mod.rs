@@ -5,7 +5,6 @@ mod extensions;
 mod index_reads;
 mod indexes;
 pub(crate) mod pins;
-pub(crate) mod table;
 mod table_index;
 mod usage;
 pub(crate) mod view;
@@ -13,7 +12,7 @@ pub(crate) mod view;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use mesa_memory::{BaseTables, PackedTables, SharedVector};
+use mesa_memory::{BaseTables, PackedTables, SharedTable as Table, SharedVector};
 use mesa_types::state::{Global, Market, Order, Seat};
 use mesa_types::{Governance, MarketId, StateDelta, WalletId};
 use parking_lot::RwLock;
@@ -21,7 +20,6 @@ use rustc_hash::FxHashMap;
 
 use self::extensions::ExtensionIndexes;
 use self::indexes::{ClientOrderIndex, HoldIndex, OrderIndex, SeatIndex};
-use self::table::Table;
 use self::table_index::TableIndex;
 
 /// The tables of one market.

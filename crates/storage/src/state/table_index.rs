@@ -3,12 +3,11 @@
 //! Makers rewrite the same order records in every block. Applying a block therefore only marks the changed records, and
 //! a reader pays once for each record that changed since the preceding read (`journal/table-growth.md`).
 
-use mesa_memory::Record;
-use mesa_memory::SharedVector;
+use mesa_memory::{Record, SharedVector};
 use mesa_types::state::TableDelta;
 use parking_lot::{Mutex, MutexGuard};
 
-use super::table::Table;
+use super::Table;
 use crate::ReadLevel;
 
 /// Above this many marked records the state thread updates the index itself, which bounds the work of a read.

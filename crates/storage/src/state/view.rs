@@ -9,8 +9,8 @@ use mesa_types::state::{
 };
 use mesa_types::{AccountId, AssetId, Governance, MarketId, SequenceId, StateDelta, WalletId};
 
+use super::Table;
 use super::pins::HeightPin;
-use super::table::Table;
 use crate::chain::Chain;
 use crate::workers::Shared;
 use crate::{ChainPosition, ReadLevel};
