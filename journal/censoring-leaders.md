@@ -89,7 +89,7 @@ The p99 of 1 s had nothing to do with censorship: 13 origins that only sent 2,50
 
 These were reasoned, not run:
 
-- A censor evades W7 by packing the oldest entry of half of the lanes, or by sending two blocks out of order, which clears the samples.
+- A censor evades W7 by sending two blocks out of order, which clears the samples.
 - Faulty origins with 1/3 of stake and one slow validator can get an honest leader reported after a censor: they withhold their lanes from it, and request 8 to 13 honest lanes' batches.
 
 Measured: if the 13 censors also withhold their batches, p99 over the first 9.6 s is 180 to 217 ms (211 without W7).
@@ -105,3 +105,24 @@ Faulty leaders can thereby cause the verification of a third of the lanes.
 
 The real run's p99 of 221 ms comes from its first eight seconds, after which it was 112 to 127. Each equivocator fails two windows before S6 replaces it.
 Half of the validators hold both blocks after the first, which is not a majority. Not built: suspecting a leader after one failure if over 1/3 of stake already does. It would halve that time, but a leader that withholds its blocks costs the same and leaves no proof.
+
+## Partial censors, and censors that fill their blocks
+
+Three kinds of censor were never reported. Each now has a test.
+
+| Censor | Why it escaped | Change |
+| --- | --- | --- |
+| It omits half of the lanes | A report needed most of the sampled stake | Over 40% of all stake suffices, one block later |
+| It packs only the oldest entry of each lane | Only that entry was sampled | The sample is a random entry of the oldest batch, by a secret seed |
+| It fills its blocks with its own paid transactions | A block that is half full was exempt | There, the entries within their lane's first turn still count |
+
+The threshold cannot fall to 1/3: faulty origins can withhold that much from a correct leader, and one late lane would then frame it. With 40% they need four of 27.
+The majority's age does not suit a minority, because 25 ms is less than the round trip from Dublin to Frankfurt.
+
+The third change needs a share that a correct leader really grants. It did not: a turn ended only after the entry that exceeded it, and a run whose first nonce came last was packed whole. In both tests, three flooding lanes displaced the fourth from the first block.
+A lane's first turn is now half of an equal share, and ends before the entry that would exceed it. The other half stays free for entries that cost more than a share.
+
+In five simulated sites at 100,000 tx/s, 13 leaders that omit 20 of 40 lanes gave the worst site a p99 of 149, 109 and 117 ms in the first three seconds, and about 90 once all were replaced.
+Runs of 4 to 5 s without censors had no report: with starved machines, with 1% packet loss, and with a cut link and 13 faulty relays.
+
+**Still open:** an honest lane that needs more than an equal share of full blocks. 13 faulty lanes can imitate it exactly, so no rule of the packer can give it more than a fourteenth. Serving the shortest backlog first would pass the existing test, and a flooder that keeps its backlog short would defeat it. The remedy is that gateways spread their load, and one origin per site gives that up.

@@ -38,6 +38,20 @@ pub(crate) struct PackingRequest {
     pub is_throttled: bool,
 }
 
+/// What every lane gets before any lane gets more: half of an equal share of the block.
+#[derive(Clone, Copy)]
+pub(crate) struct LaneShare {
+    pub cost: u64,
+    pub byte_count: usize,
+}
+
+impl LaneShare {
+    pub fn new(block_cost: u64, block_bytes: usize, lane_count: usize) -> Self {
+        let divisor = 2 * lane_count.max(1);
+        Self { cost: block_cost / divisor as u64, byte_count: block_bytes / divisor }
+    }
+}
+
 /// Consecutive entries of one batch that are consecutive in the payload too.
 pub(crate) struct Segment {
     pub origin: ValidatorId,
@@ -80,6 +94,12 @@ struct Packer<'a> {
     entry_count: usize,
     cost: u64,
     is_full: bool,
+    /// The cost and the length that the block may reach during a lane's first turn.
+    first_turn_end: Option<(u64, usize)>,
+    /// Whether an entry has not fitted into that turn.
+    has_ended_turn: bool,
+    /// The waiting runs that were unblocked during a first turn, and did not fit into it.
+    postponed_runs: Vec<(SequenceId, u64)>,
 }
 
 /// Selects the entries of a child of the predicted tip, and records them in `wallets`. It uses only the batches that
@@ -105,6 +125,9 @@ pub(crate) fn select_entries(
         entry_count,
         cost,
         is_full,
+        first_turn_end: None,
+        has_ended_turn: false,
+        postponed_runs: Vec::new(),
     };
     if request.is_throttled {
         packer.deferred_sequences = find_busy_sequences(pool, request);
@@ -144,6 +167,7 @@ struct LaneScan<I: Iterator> {
     index: usize,
     /// The runs that it may still skip.
     skippable_count: usize,
+    is_first_turn: bool,
 }
 
 impl<'a, I: Iterator<Item = &'a PooledBatch>> LaneScan<I> {
@@ -159,6 +183,9 @@ impl<'a, I: Iterator<Item = &'a PooledBatch>> LaneScan<I> {
                 packer.wallets.preload_allowances(batch.iter_pending().map(|entry| entry.sequence));
             }
             if !packer.offer_entry(Candidate { origin: self.origin, batch, index: self.index }) {
+                if packer.has_ended_turn {
+                    return true;
+                }
                 self.skippable_count -= 1;
                 self.index += entry.successor_count as usize;
             }
@@ -174,41 +201,64 @@ impl<'a, I: Iterator<Item = &'a PooledBatch>> LaneScan<I> {
 
 impl<'a> Packer<'a> {
     /// Serves the lanes round-robin, until the block's cost reaches `end_cost`.
+    ///
+    /// A first turn ends before the entry that would exceed the lane's share, so no expensive entry and no long run of
+    /// another lane can displace that share. Later turns end after the entry that reaches the quantum.
     fn scan_lanes(&mut self, pool: &'a Pool, end_cost: u64, is_available: &impl Fn(BatchId) -> bool) {
         let request = self.request;
-        let start_scan = |origin, first_slot: Slot| {
+        let start_scan = |origin, first_slot: Slot, is_first_turn| {
             let batches = pool
                 .iter_batches(origin)
                 .filter(move |batch| batch.arrival_slot >= first_slot && batch.id.is_none_or(is_available));
             let skippable_count = count_skippable_runs(pool, origin, request);
-            LaneScan { origin, first_slot, batches: batches.peekable(), index: 0, skippable_count }
+            LaneScan {
+                origin,
+                first_slot,
+                batches: batches.peekable(),
+                index: 0,
+                skippable_count,
+                is_first_turn,
+            }
         };
         let recent_slot = Slot(request.clock.slot.0.saturating_sub(Slot::PER_WINDOW / 2));
         let mut lanes =
-            VecDeque::from_iter(pool.iter_lanes().map(|(origin, _)| start_scan(origin, Slot::GENESIS)));
+            VecDeque::from_iter(pool.iter_lanes().map(|(origin, _)| start_scan(origin, Slot::GENESIS, true)));
         // A hash, because the slot's remainder would favor the same lane in every window of this leader.
         lanes.rotate_left(FixedState::default().hash_one(request.clock.slot) as usize % lanes.len().max(1));
         // A round must fit into the block, or the lanes that follow the busy ones would starve.
         let quantum_cost =
             (end_cost.saturating_sub(self.cost) / lanes.len().max(1) as u64).clamp(1, QUANTUM_COST);
         let quantum_bytes = (request.max_byte_count / lanes.len().max(1)).max(1);
+        let free_bytes = request.max_byte_count - self.byte_count;
+        let share = LaneShare::new(end_cost.saturating_sub(self.cost), free_bytes, lanes.len());
         self.waiting.clear();
         while !self.is_full
             && self.cost < end_cost
             && let Some(mut scan) = lanes.pop_front()
         {
-            let (turn_end_cost, turn_end_bytes) = (self.cost + quantum_cost, self.byte_count + quantum_bytes);
+            let is_first_turn = std::mem::take(&mut scan.is_first_turn);
+            self.first_turn_end =
+                is_first_turn.then_some((self.cost + share.cost, self.byte_count + share.byte_count));
+            let (turn_end_cost, turn_end_bytes) =
+                self.first_turn_end.unwrap_or((self.cost + quantum_cost, self.byte_count + quantum_bytes));
             while !self.is_full
+                && !self.has_ended_turn
                 && self.cost < turn_end_cost
                 && self.byte_count < turn_end_bytes
                 && scan.skippable_count > 0
                 && scan.offer_next_entry(self)
             {}
+            (self.first_turn_end, self.has_ended_turn) = (None, false);
             if scan.skippable_count > 0 {
                 lanes.extend(scan.batches.peek().is_some().then_some(scan));
             } else if scan.first_slot < recent_slot {
                 // Otherwise many wallets with nonce gaps would hide all later entries of their origin.
-                lanes.push_front(start_scan(scan.origin, recent_slot));
+                lanes.push_front(start_scan(scan.origin, recent_slot, is_first_turn));
+            }
+            if lanes.front().is_none_or(|scan| !scan.is_first_turn) {
+                for (sequence, nonce) in std::mem::take(&mut self.postponed_runs) {
+                    self.append_waiting(sequence, nonce);
+                }
             }
         }
     }
@@ -216,24 +266,36 @@ impl<'a> Packer<'a> {
     /// Packs `candidate` if it has its sequence's next nonce, followed by the waiting runs that it unblocks. Returns
     /// whether the block or its ancestors have its nonce.
     fn offer_entry(&mut self, candidate: Candidate<'a>) -> bool {
-        let entry @ &PooledEntry { sequence, mut nonce, .. } = candidate.get_entry();
-        if self.deferred_sequences.contains(&entry.sequence) {
+        let &PooledEntry { sequence, nonce, .. } = candidate.get_entry();
+        if self.deferred_sequences.contains(&sequence) {
             return false;
         }
-        let expected_nonce = self.wallets.predict_nonce(entry.sequence);
+        let expected_nonce = self.wallets.predict_nonce(sequence);
         if nonce > expected_nonce {
             self.insert_waiting(candidate);
         }
-        let mut is_packed = nonce == expected_nonce && !self.is_full && self.append_entry(candidate);
-        while is_packed && !self.waiting.is_empty() && !self.is_full {
-            nonce += 1;
-            let Some(next) = self.waiting.remove(&(sequence, nonce)) else { break };
-            is_packed = next.get_entry().is_pending() && self.append_entry(next);
+        if nonce == expected_nonce && !self.is_full && self.append_entry(candidate) {
+            self.append_waiting(sequence, nonce + 1);
+        }
+        nonce < self.wallets.predict_nonce(sequence)
+    }
+
+    /// Packs the waiting runs of `sequence` from `nonce` on, while that is its next one.
+    fn append_waiting(&mut self, sequence: SequenceId, mut nonce: u64) {
+        while !self.waiting.is_empty()
+            && !self.is_full
+            && nonce == self.wallets.predict_nonce(sequence)
+            && let Some(next) = self.waiting.remove(&(sequence, nonce))
+        {
+            if !(next.get_entry().is_pending() && self.append_entry(next)) && self.has_ended_turn {
+                self.insert_waiting(next);
+                return self.postponed_runs.push((sequence, nonce));
+            }
             if next.get_entry().successor_count > 0 {
                 self.insert_waiting(Candidate { index: next.index + 1, ..next });
             }
+            nonce += 1;
         }
-        entry.nonce < self.wallets.predict_nonce(entry.sequence)
     }
 
     /// Of two runs that start with the same nonce, it keeps the longer.
@@ -258,6 +320,13 @@ impl<'a> Packer<'a> {
         {
             return false;
         }
+        let cost = transaction.compute_cost_bound();
+        self.has_ended_turn = self.first_turn_end.is_some_and(|(end_cost, end_bytes)| {
+            self.cost + cost > end_cost || self.byte_count + entry.range.len() > end_bytes
+        });
+        if self.has_ended_turn {
+            return false;
+        }
         if self.wallets.has_unpaid_fee(sender) {
             let unpaid_bytes = self.unpaid_bytes.entry(origin).or_default();
             if *unpaid_bytes >= UNPAID_BYTES_PER_SLOT {
@@ -275,7 +344,7 @@ impl<'a> Packer<'a> {
         }
         self.byte_count += entry.range.len();
         self.entry_count += 1;
-        self.cost += transaction.compute_cost_bound();
+        self.cost += cost;
         self.is_full = self.cost >= cost_target
             || self.cost + self.discard_budget.get_spent_cost() >= max_cost
             || self.entry_count >= MAX_BLOCK_ENTRIES;

@@ -59,6 +59,9 @@ pub(crate) struct Exchange {
     /// Our stored batches that went through relays.
     relayed_ids: HashSet<BatchId>,
     counters: LaneCounters,
+    /// Our blocks omit the lanes of the validators below this id.
+    #[cfg(feature = "fault-injection")]
+    pub first_packed_origin: ValidatorId,
 }
 
 fn build_direct_send(destination: Destination, batch_bytes: &[u8]) -> Action {
@@ -79,6 +82,8 @@ impl Exchange {
             next_slot: Slot::GENESIS,
             relayed_ids: HashSet::default(),
             counters: LaneCounters::default(),
+            #[cfg(feature = "fault-injection")]
+            first_packed_origin: ValidatorId(0),
             config,
         }
     }
@@ -218,6 +223,10 @@ impl Exchange {
     /// Whether our next block may name the batch `id`.
     pub fn is_available(&self, id: BatchId) -> bool {
         self.store.get(&id).is_some_and(|batch| {
+            #[cfg(feature = "fault-injection")]
+            if batch.origin < self.first_packed_origin {
+                return false;
+            }
             // Slow receivers may answer no query during our window, and W7 skips a leader that omits most lanes.
             let is_old = self.next_slot.0.saturating_sub(batch.slot.0) >= Slot::PER_WINDOW;
             self.availability.is_available(batch) || (is_old && self.availability.suspects_honest_origin())

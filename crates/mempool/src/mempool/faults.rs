@@ -38,6 +38,8 @@ pub enum LaneFault {
     Duplicate,
     /// Stops when its next batch has reached the next leaders and half of the other peers.
     Crash,
+    /// As a leader, omits the broadcast lanes of this many validators, from the first.
+    Censor(u16),
 }
 
 impl LaneFault {
@@ -164,6 +166,9 @@ impl Mempool {
         let chain_id = self.exchange.config.committee.get_chain_id();
         let batches: Vec<_> = match fault {
             LaneFault::Withhold | LaneFault::Equivocate | LaneFault::Crash => return,
+            LaneFault::Censor(lane_count) => {
+                return self.exchange.first_packed_origin = ValidatorId(lane_count);
+            }
             LaneFault::Flood(byte_count) => {
                 if self.faults.flood_frames.is_empty() {
                     self.faults.flood_frames =

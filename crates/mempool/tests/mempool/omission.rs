@@ -67,10 +67,23 @@ fn copies_nonce_gaps_and_a_few_own_transactions_do_not_prevent_a_report() {
 }
 
 #[test]
-fn a_block_that_is_half_full_of_executed_entries_is_not_reported() {
+fn a_full_block_is_reported_only_for_entries_within_the_share_of_their_lanes() {
     let build_payload =
         |index| frame_transactions((10..1_000).map(|wallet| build_transaction(wallet, index)));
-    assert_eq!(count_reports(0..4, 0, 0..8, build_payload), 0);
+    assert_eq!(count_reports(0..4, 0, 0..8, build_payload), 4);
+
+    // Each lane's first batch waits for a nonce, so a correct leader may have spent the lane's turn on other entries.
+    let mut network = Network::new(4, LANE_VERSION);
+    for origin in 0..4 {
+        network.inject_batch(origin, [build_transaction(4 + u32::from(origin), 1)]);
+        network.inject_batch(origin, [build_transaction(origin.into(), 0)]);
+    }
+    for index in 0..8 {
+        network.faulty_payload = Some(build_payload(index));
+        network.run_slot();
+    }
+    network.exchange_frames();
+    assert_eq!(network.omission_reports, []);
 }
 
 #[test]
@@ -123,9 +136,23 @@ fn count_reports_of_partial_blocks(packed_count: u32) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "a censor that packs half of the lanes got")]
-fn known_issue_a_censor_that_packs_half_of_the_lanes_is_not_reported() {
-    assert_eq!(count_reports_of_partial_blocks(1), 4);
-    let report_count = count_reports_of_partial_blocks(2);
-    assert!(report_count > 0, "a censor that packs half of the lanes got {report_count} reports, expected 4");
+fn a_censor_that_packs_half_of_the_lanes_is_reported() {
+    assert_eq!([1, 2, 3].map(count_reports_of_partial_blocks), [4, 4, 0]);
+}
+
+#[test]
+fn a_censor_that_packs_only_the_oldest_entries_of_each_lane_is_reported() {
+    let mut network = Network::new(4, LANE_VERSION);
+    for origin in 0..4 {
+        network
+            .inject_batch(origin, (0..80).map(|index| build_transaction(100 * u32::from(origin) + index, 0)));
+    }
+    for index in 0..8 {
+        let entries = (0..4).map(|origin| build_transaction(100 * origin + index, 0));
+        network.faulty_payload = Some(frame_transactions(entries));
+        network.run_slot();
+    }
+    network.exchange_frames();
+    // A validator's random sample may consist of the packed entries. Over half of the stake replaces a leader.
+    assert!(count_overdue_reports(&network) >= 3, "{:?}", network.omission_reports);
 }

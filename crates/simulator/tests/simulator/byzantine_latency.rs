@@ -127,6 +127,7 @@ fn check_faulty_origins(origins: &[(usize, LaneFault)], p99_limit_ms: u64) {
             }
             Forge | ForgeForwarded => simulation.sum_lane_counter(|counters| counters.ban_count) >= 10,
             Flood(_) | Duplicate => batch_count >= Some(50),
+            Censor(_) => simulation.get_report().omission_count > 0,
             Crash => {
                 batch_count.is_none()
                     && simulation.sum_lane_counter(|counters| counters.requested_batch_count) >= 10

@@ -153,3 +153,38 @@ fn a_restarted_leader_is_not_skipped_afterwards() {
         assert_eq!(missed, [0; 0], "leader {leader} restarted in slot {slot}");
     }
 }
+
+/// Gives the last third of the validators a lane fault that omits the first `lane_count` lanes, and a flood of their own.
+fn build_partial_censors(lane_count: u16, max_block_bytes: u32) -> Scenario {
+    let kind = BehaviorKind::Lane(LaneFault::Censor(lane_count));
+    let byzantine = (HONEST_COUNT..VALIDATOR_COUNT).map(|index| (index, kind)).collect();
+    let transaction_interval = Duration::from_micros(400);
+    Scenario {
+        byzantine,
+        max_block_bytes,
+        transaction_interval,
+        client_wallet_count: 52,
+        ..build_scenario(VALIDATOR_COUNT)
+    }
+}
+
+#[test]
+fn censors_of_under_half_of_the_lanes_and_censors_that_fill_their_blocks_are_replaced() {
+    // Their floods have 14 kB per slot, which is most of the smaller block.
+    [(6, 1 << 20), (HONEST_COUNT as u16, 16 << 10)].into_par_iter().for_each(
+        |(lane_count, max_block_bytes)| {
+            let leaders = list_skipped_leaders(&build_partial_censors(lane_count, max_block_bytes));
+            assert_eq!(
+                leaders,
+                BTreeSet::from_iter(HONEST_COUNT..VALIDATOR_COUNT),
+                "{lane_count} omitted lanes"
+            );
+            let leaders = list_skipped_leaders(&build_partial_censors(0, max_block_bytes));
+            assert_eq!(
+                leaders,
+                BTreeSet::new(),
+                "floods without censorship, in blocks of {max_block_bytes} bytes"
+            );
+        },
+    );
+}
