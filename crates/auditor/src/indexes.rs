@@ -2,15 +2,13 @@
 //! collisions and which never rehash to grow.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::BuildHasher;
-use std::sync::LazyLock;
 
 use bytemuck::{Pod, Zeroable};
 
 use crate::deadline::{Deadline, DeadlineQueue};
 use crate::order_heap::OrderHeap;
 use crate::prefetch::prefetch_value;
-use crate::probe_table::{ProbeTable, TableEntry};
+use crate::probe_table::{ProbeTable, TableEntry, hash_index};
 use crate::records::{
     BUY, Hold, HoldTerms, Order, PaymentLog, PaymentPage, Seat, TemporarySequence, TradeSequence, is_vacant,
 };
@@ -243,17 +241,9 @@ struct SeatEntry {
     seat_number: u32,
 }
 
-/// Random, because clients choose which wallets have a seat.
-static WALLET_HASHER: LazyLock<foldhash::quality::RandomState> = LazyLock::new(Default::default);
-
-#[inline]
-fn hash_wallet(wallet: u32) -> u32 {
-    WALLET_HASHER.hash_one(wallet) as u32
-}
-
 impl TableEntry for SeatEntry {
     fn get_hash(&self) -> u32 {
-        hash_wallet(self.wallet)
+        hash_index(self.wallet)
     }
 
     fn is_free(&self) -> bool {
@@ -274,13 +264,13 @@ impl SeatIndex {
     #[inline]
     pub fn find_seat(&self, wallet: u32) -> Option<u32> {
         self.by_wallet
-            .find_entry(hash_wallet(wallet), |entry| entry.wallet == wallet)
+            .find_entry(hash_index(wallet), |entry| entry.wallet == wallet)
             .map(|entry| entry.seat_number - 1)
     }
 
     #[inline]
     pub fn prefetch_seat(&self, wallet: u32) {
-        self.by_wallet.prefetch_slot(hash_wallet(wallet));
+        self.by_wallet.prefetch_slot(hash_index(wallet));
     }
 }
 
@@ -296,7 +286,7 @@ impl Index<Seat> for SeatIndex {
     }
 
     fn remove(&mut self, index: u32, seat: &Seat) {
-        self.by_wallet.remove(hash_wallet(seat.wallet), |entry| entry.seat_number == index + 1);
+        self.by_wallet.remove(hash_index(seat.wallet), |entry| entry.seat_number == index + 1);
         self.by_cancel_slot.remove(seat.get_cancel_deadline(), index);
         self.with_orders_by_cancel_slot.remove(seat.get_cancel_deadline(), index);
     }

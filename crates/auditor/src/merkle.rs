@@ -90,11 +90,10 @@ fn hash_nodes(nodes: &mut [Hash], children: &[Hash], count: usize, get_index: im
     let mut inputs = [&last_group; BATCH_LENGTH];
     for start in (0..count).step_by(BATCH_LENGTH) {
         let positions = start..count.min(start + BATCH_LENGTH);
-        if start.is_multiple_of(PREFETCH_LENGTH) {
-            for position in start..count.min(start + PREFETCH_LENGTH) {
-                prefetch_item(groups, get_index(position));
-                prefetch_item(nodes, get_index(position));
-            }
+        // The later batches' cache misses overlap this batch's hashing.
+        for position in (if start == 0 { 0 } else { start + 2 * BATCH_LENGTH })..count.min(start + 3 * BATCH_LENGTH) {
+            prefetch_item(groups, get_index(position));
+            prefetch_item(nodes, get_index(position));
         }
         for (input, position) in inputs.iter_mut().zip(positions.clone()) {
             *input = groups.get(get_index(position)).unwrap_or(&last_group);

@@ -26,13 +26,17 @@ pub fn prefetch_slice<T>(items: &[T]) {
 
 /// Starts to load every cache line of the value.
 #[inline]
-pub fn prefetch_struct<T>(_value: &T) {
+pub fn prefetch_struct<T>(value: &T) {
+    prefetch_addresses(std::ptr::from_ref(value), 1);
+}
+
+/// Starts to load every cache line of `_count` values from `_start`, which need not be valid.
+#[inline]
+pub fn prefetch_addresses<T>(_start: *const T, _count: usize) {
     #[cfg(target_arch = "x86_64")]
     if let Some(sse) = pulp::core_arch::x86::Sse::try_new() {
-        for offset in (0..size_of::<T>()).step_by(64).chain([size_of::<T>() - 1]) {
-            sse._mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(
-                std::ptr::from_ref(_value).cast::<i8>().wrapping_add(offset),
-            );
+        for offset in (0.._count * size_of::<T>()).step_by(64).chain([_count * size_of::<T>() - 1]) {
+            sse._mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(_start.cast::<i8>().wrapping_add(offset));
         }
     }
 }

@@ -1,6 +1,9 @@
 //! Hash tables with linear probing, whose lookups can be prefetched. No library's can, and in a large table the cache
 //! misses cost ten times as much as the rest (`journal/auditor-payment-ids.md`).
 
+use std::hash::BuildHasher;
+use std::sync::LazyLock;
+
 use bytemuck::Pod;
 use rayon::prelude::*;
 
@@ -8,6 +11,14 @@ use crate::column::Column;
 use crate::prefetch::{PREFETCH_LENGTH, prefetch_item};
 
 const SHARD_COUNT: usize = 16;
+
+/// Random, because clients choose the records that they use.
+static INDEX_HASHER: LazyLock<foldhash::quality::RandomState> = LazyLock::new(Default::default);
+
+#[inline]
+pub fn hash_index(index: u32) -> u32 {
+    INDEX_HASHER.hash_one(index) as u32
+}
 
 pub trait TableEntry: Pod {
     /// Uniformly distributed, and not predictable by clients.
@@ -40,7 +51,7 @@ impl<E: TableEntry> Default for ProbeTable<E> {
 }
 
 impl<E: TableEntry> ProbeTable<E> {
-    fn with_slot_count(slot_count: usize) -> Self {
+    pub fn with_slot_count(slot_count: usize) -> Self {
         Self { slots: Column::create_zeroed(slot_count), entry_count: 0 }
     }
 
@@ -77,12 +88,22 @@ impl<E: TableEntry> ProbeTable<E> {
     /// Adds `entry`, even if an equal one is present.
     #[inline]
     pub fn insert(&mut self, entry: E) {
+        self.insert_new(entry, |_| false);
+    }
+
+    /// Adds `entry` unless another one `is_match`, and returns whether it did.
+    #[inline]
+    pub fn insert_new(&mut self, entry: E, is_match: impl Fn(&E) -> bool) -> bool {
         if is_overloaded(self.entry_count + 1, self.slots.len()) {
             self.grow_slots();
         }
-        let position = self.find_position(entry.get_hash(), |_| false);
-        self.slots[position] = entry;
-        self.entry_count += 1;
+        let position = self.find_position(entry.get_hash(), is_match);
+        let is_new = self.slots[position].is_free();
+        if is_new {
+            self.slots[position] = entry;
+            self.entry_count += 1;
+        }
+        is_new
     }
 
     #[cold]

@@ -18,6 +18,8 @@ pub trait Storage<T> {
     fn set_length(&mut self, length: usize);
     fn get_record(&self, index: usize) -> T;
     fn update_record<R>(&mut self, index: usize, change: impl FnOnce(&mut T) -> R) -> R;
+    /// Starts to load what `prefetch_record` itself reads.
+    fn prefetch_location(&self, _index: usize) {}
     /// Does nothing if `index` does not exist.
     fn prefetch_record(&self, index: usize);
 }
@@ -106,11 +108,13 @@ pub struct Writes {
 
 fn gather_records<T>(
     indexes: &[u32],
+    prefetch_location: impl Fn(usize),
     prefetch_record: impl Fn(usize),
     get_record: impl Fn(usize) -> T,
 ) -> Vec<T> {
     let mut values = Vec::with_capacity(indexes.len());
     for indexes in indexes.chunks(PREFETCH_LENGTH) {
+        indexes.iter().for_each(|index| prefetch_location(*index as usize));
         indexes.iter().for_each(|index| prefetch_record(*index as usize));
         values.extend(indexes.iter().map(|index| get_record(*index as usize)));
     }
@@ -354,11 +358,13 @@ impl<T: Pod, I: Index<T>, S: Storage<T>> LoggedTable<T, I, S> {
             indexes: writes.indexes.clone(),
             before: gather_records(
                 &writes.log_positions,
+|_| (),
                 |position| prefetch_item(&self.log, position),
                 |position| self.log[position],
             ),
             after: gather_records(
                 &writes.indexes,
+|index| self.table.records.prefetch_location(index),
                 |index| self.table.records.prefetch_record(index),
                 |index| self.table.records.get_record(index),
             ),

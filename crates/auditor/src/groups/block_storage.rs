@@ -22,6 +22,8 @@ use crate::table::Storage;
 
 /// A helper is woken only for this many chunks, which take about five times as long as its wake-up.
 const CHUNKS_PER_HELPER: usize = 8;
+/// In written records.
+const LOCATION_PREFETCH_DISTANCE: usize = 32;
 
 pub struct BlockStorage<T> {
     verifier: Arc<GroupVerifier<T>>,
@@ -110,7 +112,7 @@ impl<T: GroupedRecord> BlockStorage<T> {
     /// Returns the chunk of an operand's group, and the position of the record at `index` in it.
     #[inline(always)]
     fn locate_operand(&self, index: usize) -> Option<(usize, usize)> {
-        let position = *self.operands.positions.get(&((index / T::GROUP_LENGTH) as u32))? as usize;
+        let position = self.operands.find_position((index / T::GROUP_LENGTH) as u32)?;
         Some((
             position / CHUNK_GROUP_COUNT,
             position % CHUNK_GROUP_COUNT * T::GROUP_LENGTH + index % T::GROUP_LENGTH,
@@ -141,8 +143,9 @@ impl<T: GroupedRecord> BlockStorage<T> {
         let (mut written_groups, mut old_children) =
             (Vec::with_capacity(written_indexes.len()), Vec::with_capacity(written_indexes.len()));
         let group_length = T::GROUP_LENGTH as u32;
-        for indexes in written_indexes.chunk_by(|first, second| first / group_length == second / group_length)
-        {
+        let mut later_indexes = written_indexes.iter().skip(LOCATION_PREFETCH_DISTANCE);
+        for indexes in written_indexes.chunk_by(|first, second| first / group_length == second / group_length) {
+            later_indexes.by_ref().take(indexes.len()).for_each(|index| self.prefetch_location(*index as usize));
             let group = indexes[0] / group_length;
             let (copies, start) = match self.locate_operand(group as usize * T::GROUP_LENGTH) {
                 Some((chunk, start)) => (self.get_chunk(chunk), start),
@@ -241,6 +244,11 @@ impl<T: GroupedRecord> Storage<T> for BlockStorage<T> {
             }
             None => self.get_other_record_mut(index),
         })
+    }
+
+    #[inline]
+    fn prefetch_location(&self, index: usize) {
+        self.operands.prefetch_position((index / T::GROUP_LENGTH) as u32);
     }
 
     #[inline]

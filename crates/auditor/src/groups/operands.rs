@@ -3,36 +3,61 @@
 
 use std::sync::Arc;
 
-use foldhash::HashMap;
+use bytemuck::{Pod, Zeroable};
 
 use super::GroupedRecord;
 use crate::block::Entry;
+use crate::probe_table::{ProbeTable, TableEntry, hash_index};
 use crate::records::{Account, Wallet};
 use crate::transaction::{Instruction, NewOrder};
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct GroupPosition {
+    group: u32,
+    /// The position in `groups` plus 1.
+    number: u32,
+}
+
+impl TableEntry for GroupPosition {
+    fn get_hash(&self) -> u32 {
+        hash_index(self.group)
+    }
+
+    fn is_free(&self) -> bool {
+        self.number == 0
+    }
+}
 
 /// Distinct groups of one table, in the order of their first use.
 #[derive(Default)]
 pub struct GroupList {
     pub groups: Vec<u32>,
-    /// The position in `groups` of each group.
-    pub positions: HashMap<u32, u32>,
+    positions: ProbeTable<GroupPosition>,
 }
 
 impl GroupList {
-    fn with_capacity(capacity: usize) -> Self {
-        let positions = HashMap::with_capacity_and_hasher(capacity, Default::default());
-        Self { groups: Vec::with_capacity(capacity), positions }
+    fn from_records<T: GroupedRecord>(mut indexes: Vec<u32>) -> Self {
+        indexes.iter_mut().for_each(|index| *index /= T::GROUP_LENGTH as u32);
+        indexes.dedup();
+        // Few lookups then probe a second slot, which would be a mispredicted branch.
+        let (mut positions, mut count) = (ProbeTable::with_slot_count(3 * indexes.len() + 2), 0);
+        indexes.retain(|&group| {
+            let is_new = positions.insert_new(GroupPosition { group, number: count + 1 }, |other| other.group == group);
+            count += u32::from(is_new);
+            is_new
+        });
+        Self { groups: indexes, positions }
+    }
+
+    #[inline(always)]
+    pub fn find_position(&self, group: u32) -> Option<usize> {
+        Some(self.positions.find_entry(hash_index(group), |entry| entry.group == group)?.number as usize - 1)
     }
 
     #[inline]
-    fn add_record<T: GroupedRecord>(&mut self, index: u32) {
-        let group = index / T::GROUP_LENGTH as u32;
-        if self.groups.last() != Some(&group) {
-            self.positions.entry(group).or_insert_with(|| {
-                self.groups.push(group);
-                self.groups.len() as u32 - 1
-            });
-        }
+    pub fn prefetch_position(&self, group: u32) {
+        self.positions.prefetch_slot(hash_index(group));
     }
 }
 
@@ -44,22 +69,24 @@ pub struct Operands {
 
 impl Operands {
     pub fn from_entries(entries: &[Entry]) -> Self {
-        let (mut wallets, mut accounts) =
-            (GroupList::with_capacity(entries.len()), GroupList::with_capacity(2 * entries.len()));
+        let (mut wallets, mut accounts) = (Vec::with_capacity(entries.len()), Vec::with_capacity(3 * entries.len()));
         for transaction in entries.iter().filter_map(|entry| entry.transaction.as_ref()) {
-            wallets.add_record::<Wallet>(transaction.sender.wallet);
-            transaction.cosigners.iter().for_each(|cosigner| wallets.add_record::<Wallet>(cosigner.wallet));
-            accounts.add_record::<Account>(transaction.fee_account);
+            wallets.push(transaction.sender.wallet);
+            wallets.extend(transaction.cosigners.iter().map(|cosigner| cosigner.wallet));
+            accounts.push(transaction.fee_account);
             add_operands(&transaction.instruction, &mut wallets, &mut accounts);
         }
-        Self { wallets: wallets.into(), accounts: accounts.into() }
+        Self {
+            wallets: GroupList::from_records::<Wallet>(wallets).into(),
+            accounts: GroupList::from_records::<Account>(accounts).into(),
+        }
     }
 }
 
 #[inline]
-fn add_operands(instruction: &Instruction, wallets: &mut GroupList, accounts: &mut GroupList) {
+fn add_operands(instruction: &Instruction, wallets: &mut Vec<u32>, accounts: &mut Vec<u32>) {
     use Instruction::*;
-    let mut add_accounts = |ids: &[u32]| ids.iter().for_each(|id| accounts.add_record::<Account>(*id));
+    let mut add_accounts = |ids: &[u32]| accounts.extend_from_slice(ids);
     match instruction {
         Transfer(leg) | PlaceHold { leg, .. } => add_accounts(&[leg.from, leg.to]),
         Settle(legs) => legs.iter().for_each(|leg| add_accounts(&[leg.from, leg.to])),
@@ -82,9 +109,9 @@ fn add_operands(instruction: &Instruction, wallets: &mut GroupList, accounts: &m
         | AcceptHold { hold, .. }
         | RejectHold { hold, .. } => add_accounts(&[hold.from, hold.to]),
         OpenAccount { wallet, .. } | RecoverWallet { wallet, .. } | SetRegistrar { wallet, .. } => {
-            wallets.add_record::<Wallet>(*wallet)
+            wallets.push(*wallet)
         }
-        SetGuardians { guardians, .. } => guardians.iter().for_each(|id| wallets.add_record::<Wallet>(*id)),
+        SetGuardians { guardians, .. } => wallets.extend(guardians),
         AtomicBatch(parts) => parts.iter().for_each(|part| add_operands(part, wallets, accounts)),
         _ => {}
     }

@@ -11,6 +11,7 @@ use super::overlay::Overlay;
 use super::{GroupMismatch, GroupNodes, GroupSource, GroupedRecord};
 use crate::ZERO;
 use crate::merkle::BATCH_LENGTH;
+use crate::prefetch::prefetch_addresses;
 
 /// A long read copies this many groups at a time, which stay in the L2 cache.
 const READ_GROUP_COUNT: usize = 256;
@@ -89,6 +90,9 @@ impl<T: GroupedRecord> GroupVerifier<T> {
             for (records, children) in records.chunks(4 * T::GROUP_LENGTH).zip(children.chunks_mut(4)) {
                 // The next batch's cache misses overlap this batch's hashing.
                 prefetch_batch();
+                let (records_end, children_end) = (records.as_ptr_range().end, children.as_ptr_range().end);
+                prefetch_addresses(records_end.wrapping_add((BATCH_LENGTH - 4) * T::GROUP_LENGTH), 4 * T::GROUP_LENGTH);
+                prefetch_addresses(children_end.wrapping_add(BATCH_LENGTH - 4), 4);
                 hash_group_children::<T>(bytemuck::cast_slice(records), children);
             }
             for (&group, node) in groups.iter().zip(&hash_nodes(children)) {

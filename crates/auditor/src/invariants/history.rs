@@ -181,12 +181,5 @@ fn iter_final_payments<'a>(
 #[inline]
 fn update_shard(shard: &mut ProbeTable<Fingerprint>, fingerprint: Fingerprint, is_present: bool) -> bool {
     let (hash, is_match) = (fingerprint.get_hash(), |other: &Fingerprint| *other == fingerprint);
-    if !is_present {
-        return shard.remove(hash, is_match);
-    }
-    let was_present = shard.find_entry(hash, is_match).is_some();
-    if !was_present {
-        shard.insert(fingerprint);
-    }
-    was_present
+    if is_present { !shard.insert_new(fingerprint, is_match) } else { shard.remove(hash, is_match) }
 }

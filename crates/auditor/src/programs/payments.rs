@@ -64,9 +64,10 @@ impl Interpreter<'_> {
     #[inline]
     pub(super) fn prefetch_payees(&self, payments: &[Leg], index: usize) {
         if index.is_multiple_of(PREFETCH_LENGTH) {
-            for payment in payments.iter().skip(index).take(PREFETCH_LENGTH) {
-                self.state.accounts.get_storage().prefetch_record(payment.to as usize);
-            }
+            let payees = payments.iter().skip(index).take(PREFETCH_LENGTH).map(|payment| payment.to as usize);
+            let accounts = self.state.accounts.get_storage();
+            payees.clone().for_each(|id| accounts.prefetch_location(id));
+            payees.for_each(|id| accounts.prefetch_record(id));
         }
     }
 

@@ -15,6 +15,10 @@ pub const PREFETCH_ENTRY_COUNT: usize = 32;
 pub fn prefetch_records(state: &State, indexes: &[[u32; 4]]) {
     let (wallets, accounts) = (state.wallets.get_storage(), state.accounts.get_storage());
     for &[wallet, account_ids @ ..] in indexes {
+        wallets.prefetch_location(wallet as usize);
+        account_ids.into_iter().for_each(|id| accounts.prefetch_location(id as usize));
+    }
+    for &[wallet, account_ids @ ..] in indexes {
         wallets.prefetch_record(wallet as usize);
         account_ids.into_iter().for_each(|id| accounts.prefetch_record(id as usize));
     }
