@@ -19,7 +19,7 @@ use crate::receipts::Receipts;
 use crate::records::Global;
 use crate::segments::{StateUpdate, SubtreeRoots};
 use crate::signatures::Verifier;
-use crate::snapshot::{self, HashedTables, LoadedState, PreloadedTables, SnapshotError};
+use crate::snapshot::{self, HashedTables, LoadedState, SnapshotError};
 use crate::state::{Settings, State, StateChanges, TableChanges};
 
 use crate::{Hash, hash_parts, programs};
@@ -179,13 +179,6 @@ impl Auditor {
         source: Arc<dyn GroupSource>,
     ) -> Result<Self, SnapshotError> {
         Ok(Self::from_state(snapshot::load_confirmed_state(reader, tables, source)?, None))
-    }
-
-    /// Like [`Self::load_with_source`], with the auditor's own copy of the records.
-    pub fn load_confirmed_state(reader: impl Read, tables: PreloadedTables) -> Result<Self, SnapshotError> {
-        let source = Arc::new(tables.source);
-        let loaded = snapshot::load_confirmed_state(reader, tables.tables, source.clone())?;
-        Ok(Self::from_state(loaded, Some(source)))
     }
 
     fn from_state((head, state, commitment): LoadedState, own_source: Option<Arc<OwnSource>>) -> Self {

@@ -85,9 +85,7 @@ pub use signatures::{
     SignedDigest, get_backend_name, get_false_batch_failure_count, verify_signatures,
     verify_signatures_with_library,
 };
-pub use snapshot::{
-    HashedTables, InvariantScan, PreloadedTables, RecordSink, SnapshotError, verify_snapshot,
-};
+pub use snapshot::{HashedTables, InvariantScan, RecordSink, SnapshotError, verify_snapshot};
 pub use state::{RecordChange, Settings, Table, TableChanges};
 pub use validators::{
     Approval, BlsIdentity, CapacityApproval, CapacityChange, ChangeApproval, Governance, Member,

@@ -91,7 +91,9 @@ fn hash_nodes(nodes: &mut [Hash], children: &[Hash], count: usize, get_index: im
     for start in (0..count).step_by(BATCH_LENGTH) {
         let positions = start..count.min(start + BATCH_LENGTH);
         // The later batches' cache misses overlap this batch's hashing.
-        for position in (if start == 0 { 0 } else { start + 2 * BATCH_LENGTH })..count.min(start + 3 * BATCH_LENGTH) {
+        for position in
+            (if start == 0 { 0 } else { start + 2 * BATCH_LENGTH })..count.min(start + 3 * BATCH_LENGTH)
+        {
             prefetch_item(groups, get_index(position));
             prefetch_item(nodes, get_index(position));
         }

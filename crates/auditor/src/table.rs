@@ -358,13 +358,13 @@ impl<T: Pod, I: Index<T>, S: Storage<T>> LoggedTable<T, I, S> {
             indexes: writes.indexes.clone(),
             before: gather_records(
                 &writes.log_positions,
-|_| (),
+                |_| (),
                 |position| prefetch_item(&self.log, position),
                 |position| self.log[position],
             ),
             after: gather_records(
                 &writes.indexes,
-|index| self.table.records.prefetch_location(index),
+                |index| self.table.records.prefetch_location(index),
                 |index| self.table.records.prefetch_record(index),
                 |index| self.table.records.get_record(index),
             ),

@@ -7,6 +7,7 @@
 //! | --- | --- |
 //! | `transfers` | Transfers between uniformly distributed wallets |
 //! | `markets` | 60% requotes of 2 to 6 orders by 40 makers in 1,000 markets, 3% takers' orders, and transfers |
+//! | `national` | 25% of those market operations, and transfers whose payers and payees are 80% uniform and 20% Zipf-distributed |
 //! | `ids` | Transfers of one wallet, each with a payment id. Its log is full, with 2^23 records |
 //! | `id-batches` | The same payments in batches of 200 |
 //! | `load` | None. It loads the state of `ids`, and builds its indexes |
@@ -107,8 +108,17 @@ impl Workload {
         self.encode_entry(from / 3, &[(1, from), (1, to)], encode_transfer(from, to, 1), id_count)
     }
 
-    fn draw_market_entry(&mut self) -> Vec<u8> {
-        let (choice, account) = (self.rng.random_range(0..100), self.draw_account());
+    fn draw_skewed_account(&mut self) -> u32 {
+        if self.rng.random_bool(0.8) {
+            return self.draw_account();
+        }
+        let count = self.nonces.len() as u64 - u64::from(MAKER_COUNT);
+        let rank = self.rng.sample(Zipf::new(count as f64, 1.0).unwrap()) as u64;
+        3 * (MAKER_COUNT + (rank * 2_654_435_761 % count) as u32) + 1
+    }
+
+    fn draw_market_operation(&mut self) -> Vec<u8> {
+        let (choice, account) = (self.rng.random_range(0..63), self.draw_account());
         // A third of the requotes belong to bursts, which are uniform.
         let market = match choice {
             ..20 => self.rng.random_range(0..MARKET_COUNT),
@@ -126,32 +136,35 @@ impl Workload {
             );
             let maker = self.rng.random_range(0..MAKER_COUNT);
             self.encode_entry(maker, &[(3, market)], set_market(encode_replace_quotes(&quotes), market), 0)
-        } else if choice < 63 {
+        } else {
             let (side, price) = if self.rng.random() { (BUY, 75) } else { (SELL, 5) };
             let order = set_market(
                 encode_full_order((0, side, price, 2), IOC, 0, Some([account, account + 1])),
                 market,
             );
             self.encode_entry(account / 3, &[(3, market), (1, account), (1, account + 1)], order, 0)
-        } else {
-            self.draw_transfer(account, 0)
         }
     }
 
     fn draw_entries(&mut self, name: &str, operation_count: usize) -> Vec<Vec<u8>> {
         let entry_count = if name == "id-batches" { operation_count / BATCH_LENGTH } else { operation_count };
         let draw_entry = |_| match name {
-            "transfers" => {
+            "markets" if self.rng.random_bool(0.63) => self.draw_market_operation(),
+            "transfers" | "markets" => {
                 let from = self.draw_account();
                 self.draw_transfer(from, 0)
             }
-            "markets" => self.draw_market_entry(),
+            "national" if self.rng.random_bool(0.25) => self.draw_market_operation(),
+            "national" => {
+                let (from, to) = (self.draw_skewed_account(), self.draw_skewed_account());
+                self.encode_entry(from / 3, &[(1, from), (1, to)], encode_transfer(from, to, 1), 0)
+            }
             "ids" => self.draw_transfer(1, 1),
             "id-batches" => {
                 let payments = [(); BATCH_LENGTH].map(|()| (self.draw_account(), 1));
                 self.encode_entry(0, &[(1, 1)], encode_transfer_batch(1, &payments), BATCH_LENGTH)
             }
-            _ => panic!("WORKLOAD is {name}, expected transfers, markets, ids, id-batches or load"),
+            _ => panic!("WORKLOAD is {name}, expected transfers, markets, national, ids, id-batches or load"),
         };
         (0..entry_count).map(draw_entry).collect()
     }
@@ -263,7 +276,7 @@ fn main() {
         position: Vec::new(),
     };
     match name.as_str() {
-        "markets" => workload.open_markets(),
+        "markets" | "national" => workload.open_markets(),
         "ids" | "id-batches" | "load" => workload.fill_log(),
         _ => {}
     }

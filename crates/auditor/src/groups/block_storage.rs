@@ -144,8 +144,12 @@ impl<T: GroupedRecord> BlockStorage<T> {
             (Vec::with_capacity(written_indexes.len()), Vec::with_capacity(written_indexes.len()));
         let group_length = T::GROUP_LENGTH as u32;
         let mut later_indexes = written_indexes.iter().skip(LOCATION_PREFETCH_DISTANCE);
-        for indexes in written_indexes.chunk_by(|first, second| first / group_length == second / group_length) {
-            later_indexes.by_ref().take(indexes.len()).for_each(|index| self.prefetch_location(*index as usize));
+        for indexes in written_indexes.chunk_by(|first, second| first / group_length == second / group_length)
+        {
+            later_indexes
+                .by_ref()
+                .take(indexes.len())
+                .for_each(|index| self.prefetch_location(*index as usize));
             let group = indexes[0] / group_length;
             let (copies, start) = match self.locate_operand(group as usize * T::GROUP_LENGTH) {
                 Some((chunk, start)) => (self.get_chunk(chunk), start),

@@ -43,7 +43,8 @@ impl GroupList {
         // Few lookups then probe a second slot, which would be a mispredicted branch.
         let (mut positions, mut count) = (ProbeTable::with_slot_count(3 * indexes.len() + 2), 0);
         indexes.retain(|&group| {
-            let is_new = positions.insert_new(GroupPosition { group, number: count + 1 }, |other| other.group == group);
+            let is_new = positions
+                .insert_new(GroupPosition { group, number: count + 1 }, |other| other.group == group);
             count += u32::from(is_new);
             is_new
         });
@@ -69,7 +70,8 @@ pub struct Operands {
 
 impl Operands {
     pub fn from_entries(entries: &[Entry]) -> Self {
-        let (mut wallets, mut accounts) = (Vec::with_capacity(entries.len()), Vec::with_capacity(3 * entries.len()));
+        let (mut wallets, mut accounts) =
+            (Vec::with_capacity(entries.len()), Vec::with_capacity(3 * entries.len()));
         for transaction in entries.iter().filter_map(|entry| entry.transaction.as_ref()) {
             wallets.push(transaction.sender.wallet);
             wallets.extend(transaction.cosigners.iter().map(|cosigner| cosigner.wallet));

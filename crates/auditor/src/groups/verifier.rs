@@ -91,7 +91,10 @@ impl<T: GroupedRecord> GroupVerifier<T> {
                 // The next batch's cache misses overlap this batch's hashing.
                 prefetch_batch();
                 let (records_end, children_end) = (records.as_ptr_range().end, children.as_ptr_range().end);
-                prefetch_addresses(records_end.wrapping_add((BATCH_LENGTH - 4) * T::GROUP_LENGTH), 4 * T::GROUP_LENGTH);
+                prefetch_addresses(
+                    records_end.wrapping_add((BATCH_LENGTH - 4) * T::GROUP_LENGTH),
+                    4 * T::GROUP_LENGTH,
+                );
                 prefetch_addresses(children_end.wrapping_add(BATCH_LENGTH - 4), 4);
                 hash_group_children::<T>(bytemuck::cast_slice(records), children);
             }

@@ -42,7 +42,7 @@ use crate::table::{LoggedTable, VerifiedTable};
 use crate::validators::Governance;
 use crate::{Hash, ZERO};
 pub use piecewise_scan::InvariantScan;
-pub use preload::{HashedTables, PreloadedTables, RecordSink};
+pub use preload::{HashedTables, RecordSink};
 use scan::Scan;
 
 const MAGIC: [u8; 8] = *b"MESASNAP";

@@ -10,7 +10,7 @@ use super::{CHUNK_LENGTH, probe_address_space};
 use crate::Hash;
 use crate::column::Column;
 use crate::compact::{CompactColumn, Compactable};
-use crate::groups::{GroupNodes, GroupedRecord, OwnSource, hash_groups};
+use crate::groups::{GroupNodes, GroupedRecord, hash_groups};
 use crate::records::{Account, MAX_TABLE_LENGTH, Wallet};
 
 /// Takes the index of a first record and the encoding of consecutive ones, in any order and on any thread. The index is a
@@ -120,42 +120,5 @@ fn hash_piece<T: GroupedRecord>(
         let mut chunk = chunks[start / CHUNK_LENGTH].lock();
         hash_groups::<T>(bytes, chunk.nodes);
         chunk.policies = list_policies(start, bytes);
-    }
-}
-
-/// Like [`HashedTables`], with a copy of the records, for [`Auditor::load_confirmed_state`](crate::Auditor::load_confirmed_state).
-pub struct PreloadedTables {
-    pub(crate) tables: HashedTables,
-    pub(crate) source: OwnSource,
-}
-
-impl PreloadedTables {
-    /// Like [`HashedTables::load`].
-    pub fn load<R>(
-        lengths: [usize; 2],
-        read_records: impl FnOnce([RecordSink<'_>; 2]) -> R,
-    ) -> io::Result<(Self, R)> {
-        fn store_records<T: Compactable>(column: &Mutex<CompactColumn<T>>, first_index: usize, bytes: &[u8]) {
-            let mut column = column.lock();
-            column.extend_to(first_index + bytes.len() / size_of::<T>());
-            for (index, bytes) in (first_index..).zip(bytes.chunks_exact(size_of::<T>())) {
-                column.set_record(index, &bytemuck::pod_read_unaligned(bytes));
-            }
-        }
-        let (wallets, accounts) =
-            (Mutex::new(CompactColumn::create_empty()), Mutex::new(CompactColumn::create_empty()));
-        let (tables, result) = HashedTables::load(lengths, |[wallet_sink, account_sink]| {
-            read_records([
-                &|first_index, bytes| {
-                    wallet_sink(first_index, bytes);
-                    store_records(&wallets, first_index, bytes);
-                },
-                &|first_index, bytes| {
-                    account_sink(first_index, bytes);
-                    store_records(&accounts, first_index, bytes);
-                },
-            ])
-        })?;
-        Ok((Self { tables, source: OwnSource::new(wallets.into_inner(), accounts.into_inner()) }, result))
     }
 }
