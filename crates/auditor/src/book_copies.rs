@@ -5,6 +5,7 @@
 use foldhash::HashMap;
 use rayon::prelude::*;
 
+use crate::book_changes::{BookChanges, MarketChanges, TablePart, WrittenRecords};
 use crate::book_table::{Book, BookJournal, Write};
 use crate::book_tree::{BookTree, TreeUpdate, update_trees};
 use crate::column::Column;
@@ -13,11 +14,10 @@ use crate::invariants::{
     BookDeadlines, BookSummaries, Execution, MarketExcerpt, MarketSteps, Verdict, merge_verdicts,
 };
 use crate::message_hash::hash_messages;
-use crate::prefetch::{prefetch_item, prefetch_struct};
+use crate::prefetch::{prefetch_all, prefetch_struct};
 use crate::radix_sort::sort_by_index;
 use crate::records::{Account, Market, Order, Record, Seat, is_vacant};
-use crate::state::BookChanges;
-use crate::table::Changes;
+use crate::table::{ChangeLists, ChangeSlices, Changes};
 use crate::{Hash, ZERO};
 
 /// A task ends with the market in which it reaches this many writes and steps, so that its records stay in the L2 cache.
@@ -86,7 +86,7 @@ impl BookCopy {
         copy
     }
 
-    fn revert_changes(&mut self, BookChanges { seats, orders, .. }: &BookChanges) {
+    fn revert_changes(&mut self, BookChanges { seats, orders, .. }: BookChanges) {
         for (index, _, seat) in seats.iter_pairs().filter(|(index, ..)| *index >= seats.old_length) {
             if self.find_seat(seat.wallet) == Some(index) {
                 self.seat_indexes.remove(&seat.wallet);
@@ -94,11 +94,11 @@ impl BookCopy {
         }
         restore_records(&mut self.seats, seats);
         restore_records(&mut self.orders, orders);
-        self.count_orders(&orders.after, &orders.before);
+        self.count_orders(orders.after, orders.before);
     }
 }
 
-fn restore_records<T: Record>(records: &mut Column<T>, changes: &Changes<T>) {
+fn restore_records<T: Record>(records: &mut Column<T>, changes: ChangeSlices<T>) {
     changes.iter_pairs().for_each(|(index, before, _)| records[index as usize] = *before);
     records.resize(changes.old_length as usize);
 }
@@ -117,32 +117,100 @@ fn sort_writes<T>(writes: &[Write<T>]) -> Vec<WriteKey> {
     keys
 }
 
-fn apply_writes<T: Record>(records: &mut Column<T>, writes: &[Write<T>], keys: &[WriteKey]) -> Changes<T> {
-    let old_length = records.len() as u32;
-    if let Some([_, last_index, _]) = keys.last().filter(|key| key[1] >= old_length) {
-        records.resize(*last_index as usize + 1);
-    }
-    let (records, indexes) = (&mut records[..], Vec::from_iter(keys.iter().map(|key| key[1])));
-    let after = Vec::from_iter(keys.iter().map(|key| writes[key[2] as usize].record));
-    let replace_record =
-        |(index, record): (&u32, &T)| std::mem::replace(&mut records[*index as usize], *record);
-    Changes { old_length, before: indexes.iter().zip(&after).map(replace_record).collect(), indexes, after }
+/// One market's writes to its seats or its orders.
+struct TableWrites<'a, T> {
+    indexes: &'a [u32],
+    after: &'a [T],
+    /// An output, like `part`.
+    before: &'a mut [T],
+    part: TablePart,
 }
 
-/// Removes and returns the first of `keys` while they belong to `market`.
-fn take_keys<'a>(keys: &mut &'a [WriteKey], market: u32) -> &'a [WriteKey] {
-    let count = keys.iter().take_while(|key| key[0] == market).count();
-    keys.split_off(..count).unwrap_or_default()
+impl<T: Record> TableWrites<'_, T> {
+    fn apply_writes(&mut self, records: &mut Column<T>) {
+        self.part.old_length = records.len() as u32;
+        if let Some(last_index) = self.indexes.last().filter(|index| **index >= self.part.old_length) {
+            records.resize(*last_index as usize + 1);
+        }
+        let records = &mut records[..];
+        for ((index, after), before) in self.indexes.iter().zip(self.after).zip(self.before.iter_mut()) {
+            *before = std::mem::replace(&mut records[*index as usize], *after);
+        }
+    }
+
+    fn get_changes(&self) -> ChangeSlices<'_, T> {
+        ChangeLists {
+            old_length: self.part.old_length,
+            indexes: self.indexes,
+            before: self.before,
+            after: self.after,
+        }
+    }
+
+    /// Returns the first of `indexes`. The misses of more would not overlap one market's work.
+    fn get_prefetched_indexes(&self) -> &[u32] {
+        &self.indexes[..self.indexes.len().min(32)]
+    }
+
+    fn prefetch_lists(&self) {
+        let count = self.get_prefetched_indexes().len();
+        prefetch_all(&self.after[..count]);
+        prefetch_all(&self.before[..count]);
+    }
+}
+
+/// The prior values are left zeroed.
+fn gather_writes<T: Record>(writes: &[Write<T>], keys: &[WriteKey]) -> WrittenRecords<T> {
+    WrittenRecords {
+        indexes: keys.iter().map(|key| key[1]).collect(),
+        before: bytemuck::zeroed_vec(keys.len()),
+        after: keys.iter().map(|key| writes[key[2] as usize].record).collect(),
+    }
+}
+
+/// Returns a function that takes each market in turn, and returns its part of `records`.
+fn split_by_market<'a, T>(
+    keys: &'a [WriteKey],
+    records: &'a mut WrittenRecords<T>,
+) -> impl FnMut(u32) -> TableWrites<'a, T> {
+    let (indexes, after, mut remaining, mut end) =
+        (&records.indexes, &records.after, &mut records.before[..], 0);
+    move |market| {
+        let positions = end..end + keys[end..].iter().take_while(|key| key[0] == market).count();
+        end = positions.end;
+        TableWrites {
+            indexes: &indexes[positions.clone()],
+            after: &after[positions.clone()],
+            before: remaining.split_off_mut(..positions.len()).expect("each key has a record"),
+            part: TablePart { old_length: 0, positions },
+        }
+    }
 }
 
 /// One market's part of a block.
 struct MarketJob<'a> {
     market: u32,
     book: &'a mut BookCopy,
-    seat_keys: &'a [WriteKey],
-    order_keys: &'a [WriteKey],
+    seats: TableWrites<'a, Seat>,
+    orders: TableWrites<'a, Order>,
     /// Whether a seat, an order or the market's record was written.
     is_written: bool,
+}
+
+impl MarketJob<'_> {
+    /// Follows the pointers in `book`.
+    fn prefetch_levels(&self) {
+        self.book.summaries.prefetch_levels();
+        self.book.trees.iter().for_each(BookTree::prefetch_levels);
+        self.seats.prefetch_lists();
+        self.orders.prefetch_lists();
+    }
+
+    /// Follows the pointers that `prefetch_levels` has loaded.
+    fn prefetch_records(&self) {
+        let indexes = [self.seats.get_prefetched_indexes(), self.orders.get_prefetched_indexes()];
+        self.book.summaries.prefetch_records(&self.book.seats, &self.book.orders, indexes);
+    }
 }
 
 pub struct BookCopies {
@@ -195,7 +263,7 @@ impl BookCopies {
         journal: &BookJournal,
         execution: Execution<&Changes<Account>>,
         is_parallel: bool,
-    ) -> (Vec<BookChanges>, Verdict) {
+    ) -> (MarketChanges, Verdict) {
         let market_changes = &execution.changes.markets;
         for (id, _, market) in market_changes.iter_pairs() {
             self.markets.resize(self.markets.len().max(id as usize + 1), *market);
@@ -216,14 +284,19 @@ impl BookCopies {
         let execution = execution.with_state(&excerpt);
         let steps = MarketSteps::from_block(execution, &self.books);
 
+        let (mut seats, mut orders) = (
+            gather_writes(&journal.seats.writes, &seat_keys),
+            gather_writes(&journal.orders.writes, &order_keys),
+        );
+        let (mut take_seats, mut take_orders) =
+            (split_by_market(&seat_keys, &mut seats), split_by_market(&order_keys, &mut orders));
         let (mut tasks, mut weight) = (vec![Vec::new()], 0);
-        let (mut remaining_seats, mut remaining_orders) = (&seat_keys[..], &order_keys[..]);
         let mut written_markets = market_changes.indexes.iter().peekable();
         for (market, book) in (0..).zip(&mut self.books) {
-            let (seat_keys, order_keys) =
-                (take_keys(&mut remaining_seats, market), take_keys(&mut remaining_orders, market));
-            let write_count =
-                seat_keys.len() + order_keys.len() + written_markets.next_if_eq(&&market).iter().count();
+            let (seats, orders) = (take_seats(market), take_orders(market));
+            let write_count = seats.indexes.len()
+                + orders.indexes.len()
+                + written_markets.next_if_eq(&&market).iter().count();
             let step_count = steps.as_ref().map_or(0, |steps| steps.count_steps(market));
             if write_count + step_count > 0 {
                 if weight >= TASK_WEIGHT {
@@ -231,19 +304,22 @@ impl BookCopies {
                     weight = 0;
                 }
                 weight += write_count + step_count;
-                let job = MarketJob { market, book, seat_keys, order_keys, is_written: write_count > 0 };
+                let job = MarketJob { market, book, seats, orders, is_written: write_count > 0 };
                 tasks.last_mut().expect("there is a task").push(job);
             }
         }
-        let run_task = |jobs| run_jobs(jobs, journal, execution, steps.as_ref().ok());
-        let (changes, mut verdicts): (Vec<_>, Vec<_>) = match is_parallel {
-            true => tasks.into_par_iter().with_max_len(1).map(run_task).unzip(),
-            false => tasks.into_iter().map(run_task).unzip(),
+        drop((take_seats, take_orders));
+        let run_task = |jobs: &mut Vec<MarketJob>| run_jobs(jobs, execution, steps.as_ref().ok());
+        let mut verdicts: Vec<_> = match is_parallel {
+            true => tasks.par_iter_mut().with_max_len(1).map(run_task).collect(),
+            false => tasks.iter_mut().map(run_task).collect(),
         };
-        let changes = Vec::from_iter(changes.into_iter().flatten());
+        let written_jobs = tasks.into_iter().flatten().filter(|job| job.is_written);
+        let markets = written_jobs.map(|job| (job.market, [job.seats.part, job.orders.part])).collect();
+        let changes = MarketChanges { markets, seats, orders };
         verdicts.extend([execution.check_totals(&changes), steps.map(drop)]);
         let (block, block_receipt) = (execution.block, execution.get_block_receipt());
-        self.update_markets(&Vec::from_iter(changes.iter().map(|changes| changes.market)));
+        self.update_markets(&Vec::from_iter(changes.iter_markets()));
         verdicts.push(
             block_receipt
                 .and_then(|receipt| BookDeadlines::check_markets(&self.deadlines, &block.header, receipt)),
@@ -252,11 +328,11 @@ impl BookCopies {
     }
 
     /// Undoes the latest block that has not been undone.
-    pub fn revert_changes(&mut self, markets: &Changes<Market>, books: &[BookChanges]) {
+    pub fn revert_changes(&mut self, markets: &Changes<Market>, books: &MarketChanges) {
         markets.iter_pairs().for_each(|(id, before, _)| self.markets[id as usize] = *before);
         self.markets.truncate(markets.old_length as usize);
         self.books.truncate(self.markets.len());
-        let (mut updates, mut remaining) = (Vec::new(), books.iter().peekable());
+        let (mut updates, mut remaining) = (Vec::new(), books.iter_books().peekable());
         for (market, book) in (0..).zip(&mut self.books) {
             if let Some(changes) = remaining.next_if(|changes| changes.market == market) {
                 book.revert_changes(changes);
@@ -264,47 +340,41 @@ impl BookCopies {
             }
         }
         update_trees(&mut updates);
-        self.update_markets(&Vec::from_iter(books.iter().map(|changes| changes.market)));
+        self.update_markets(&Vec::from_iter(books.iter_markets()));
     }
 }
 
 /// Takes one market at a time, so that its orders stay in the cache, and then hashes all of them together. Without
 /// `steps`, the block is known to violate an invariant.
 fn run_jobs(
-    mut jobs: Vec<MarketJob>,
-    journal: &BookJournal,
+    jobs: &mut [MarketJob],
     execution: Execution<&MarketExcerpt>,
     steps: Option<&MarketSteps>,
-) -> (Vec<BookChanges>, Verdict) {
-    let (mut changes, mut verdict) = (Vec::with_capacity(jobs.len()), Ok(()));
+) -> Verdict {
+    let mut verdict = Ok(());
     for position in 0..jobs.len() {
-        jobs.get(position + 2).into_iter().for_each(|job| prefetch_struct(&*job.book));
+        jobs.get(position + 3).into_iter().for_each(|job| prefetch_struct(&*job.book));
+        jobs.get(position + 2).into_iter().for_each(MarketJob::prefetch_levels);
         if let Some(next) = jobs.get(position + 1) {
-            let get_write = |key: &WriteKey| &journal.orders.writes[key[2] as usize];
-            next.order_keys.iter().take(32).map(get_write).for_each(prefetch_struct);
-            next.seat_keys
-                .iter()
-                .take(32)
-                .for_each(|key| prefetch_struct(&journal.seats.writes[key[2] as usize]));
             let (next_steps, _) = steps.map_or((&[][..], &[][..]), |steps| steps.get_market(next.market));
             next_steps.first().into_iter().for_each(|step| step.prefetch_inputs(execution.receipts));
-            next.seat_keys.iter().take(32).for_each(|key| prefetch_item(&next.book.seats, key[1] as usize));
-            next.order_keys.iter().take(32).for_each(|key| prefetch_item(&next.book.orders, key[1] as usize));
+            next.prefetch_records();
         }
-        let MarketJob { market, ref mut book, seat_keys, order_keys, is_written } = jobs[position];
-        let book_changes = BookChanges {
-            market,
-            seats: apply_writes(&mut book.seats, &journal.seats.writes, seat_keys),
-            orders: apply_writes(&mut book.orders, &journal.orders.writes, order_keys),
+        let job = &mut jobs[position];
+        job.seats.apply_writes(&mut job.book.seats);
+        job.orders.apply_writes(&mut job.book.orders);
+        let changes = BookChanges {
+            market: job.market,
+            seats: job.seats.get_changes(),
+            orders: job.orders.get_changes(),
         };
-        book.count_orders(&book_changes.orders.before, &book_changes.orders.after);
-        book.summaries.apply_changes(&book.seats, &book.orders, &book_changes);
-        verdict = merge_verdicts([verdict, execution.check_book(book, &book_changes, steps)]);
-        changes.extend(is_written.then_some(book_changes));
+        job.book.count_orders(changes.orders.before, changes.orders.after);
+        job.book.summaries.apply_changes(&job.book.seats, &job.book.orders, &changes);
+        verdict = merge_verdicts([verdict, execution.check_book(job.book, &changes, steps)]);
     }
-    let written_jobs = jobs.iter_mut().filter(|job| job.is_written).zip(&changes);
+    let written_jobs = jobs.iter_mut().filter(|job| job.is_written);
     update_trees(&mut Vec::from_iter(
-        written_jobs.flat_map(|(job, changes)| job.book.list_tree_updates(changes.get_indexes())),
+        written_jobs.flat_map(|job| job.book.list_tree_updates([job.seats.indexes, job.orders.indexes])),
     ));
-    (changes, verdict)
+    verdict
 }

@@ -1,10 +1,12 @@
 //! The Merkle trees of seats and orders. A block changes a few records in each of hundreds of small tables, so all trees
 //! are updated together, a level at a time, which fills the SIMD lanes.
 
+use std::ops::Range;
+
 use crate::column::Column;
 use crate::commitment::{Commit, encode_commit};
-use crate::merkle::{BATCH_LENGTH, DEPTH, hash_batch};
-use crate::prefetch::prefetch_item;
+use crate::merkle::{BATCH_LENGTH, DEPTH, hash_batch, hash_parents};
+use crate::prefetch::{prefetch_addresses, prefetch_all};
 use crate::segments::SUBTREE_LEVEL_COUNT;
 use crate::{Hash, ZERO};
 
@@ -49,6 +51,11 @@ impl BookTree {
         }
     }
 
+    /// Starts to load the addresses of the levels.
+    pub fn prefetch_levels(&self) {
+        prefetch_all(&self.levels);
+    }
+
     fn resize_levels(&mut self, mut length: usize) {
         if length == self.get_length() {
             return;
@@ -66,52 +73,90 @@ impl BookTree {
     }
 }
 
-/// Hashes the input that `fill_input` builds for each of `items`, in a zeroed buffer.
-fn hash_items<T, const N: usize>(items: &[T], fill_input: impl Fn(&T, &mut [u8; N])) -> Vec<Hash> {
-    let mut hashes = Vec::with_capacity(items.len());
-    for items in items.chunks(BATCH_LENGTH) {
-        let mut inputs = [[0; N]; BATCH_LENGTH];
-        items.iter().zip(&mut inputs).for_each(|(item, input)| fill_input(item, input));
-        hashes.extend_from_slice(&hash_batch(&inputs.each_ref()[..items.len()])[..items.len()]);
+fn hash_inputs<const N: usize>(inputs: &[[u8; N]]) -> Vec<Hash> {
+    let mut hashes = Vec::with_capacity(inputs.len());
+    for inputs in inputs.chunks(BATCH_LENGTH) {
+        let batch: [_; BATCH_LENGTH] = std::array::from_fn(|lane| &inputs[lane.min(inputs.len() - 1)]);
+        hashes.extend_from_slice(&hash_batch(&batch[..inputs.len()])[..inputs.len()]);
     }
     hashes
 }
 
-pub fn update_trees(updates: &mut [TreeUpdate]) {
-    updates.iter_mut().for_each(|update| update.tree.resize_levels(update.records.len()));
-    // The position in `updates` and the index of each stale node of the current level, removed ones included.
-    let mut nodes: Vec<(usize, usize)> = Vec::new();
-    for (position, update) in updates.iter().enumerate() {
-        nodes.extend(update.indexes.iter().map(|index| (position, *index as usize)));
-    }
-    for height in 0..=DEPTH {
-        nodes.retain(|(position, _)| height < updates[*position].tree.levels.len());
-        let is_stored = |&(position, index): &(usize, usize)| {
-            let level = &updates[position].tree.levels[height];
-            // The node is about to be written, and its siblings read.
-            prefetch_item(level, index & !3);
-            prefetch_item(level, index | 3);
-            prefetch_item(level, index);
-            index < level.len()
-        };
-        let stored_nodes = Vec::from_iter(nodes.iter().copied().filter(is_stored));
-        let hashes = match height.checked_sub(1) {
-            None => hash_items::<_, 64>(&stored_nodes, |&(position, index), input| {
-                input[..size_of::<BookRecord>()].copy_from_slice(&updates[position].records[index])
-            }),
-            Some(child_height) => hash_items::<_, 128>(&stored_nodes, |&(position, index), input| {
-                let children = updates[position].tree.levels[child_height][4 * index..].as_flattened();
-                match children.first_chunk() {
-                    Some(group) => *input = *group,
-                    None => input[..children.len()].copy_from_slice(children),
-                }
-            }),
-        };
-        for ((position, index), hash) in stored_nodes.into_iter().zip(hashes) {
-            updates[position].tree.levels[height][index] = hash;
+/// Returns the first `N` of `bytes`, padded with zeros.
+#[inline]
+fn pad_input<const N: usize>(bytes: &[u8]) -> [u8; N] {
+    bytes.first_chunk().copied().unwrap_or_else(|| {
+        let mut input = [0; N];
+        input[..bytes.len()].copy_from_slice(bytes);
+        input
+    })
+}
+
+/// The stale nodes of one level of some trees, removed ones included.
+struct StaleNodes {
+    /// Each tree's position among the updates, and its range of `indexes`.
+    trees: Vec<(usize, Range<usize>)>,
+    indexes: Vec<u32>,
+}
+
+impl StaleNodes {
+    /// Rehashes the nodes, which are at `height`, and replaces them with their parents. `get_input` takes the bytes below a
+    /// tree's level, and a node's index.
+    #[inline]
+    fn update_level<const N: usize>(
+        &mut self,
+        updates: &mut [TreeUpdate],
+        height: usize,
+        get_input: impl Fn(&[u8], usize) -> [u8; N],
+    ) {
+        let mut inputs = Vec::with_capacity(self.trees.iter().map(|(_, range)| range.len()).sum());
+        for (position, range) in &self.trees {
+            let TreeUpdate { tree, records, .. } = &updates[*position];
+            let level = &tree.levels[height][..];
+            let children = height
+                .checked_sub(1)
+                .map_or(records.as_flattened(), |lower| tree.levels[lower].as_flattened());
+            for index in self.indexes[range.clone()]
+                .iter()
+                .map(|index| *index as usize)
+                .filter(|index| *index < level.len())
+            {
+                // The node is about to be written, and its siblings read.
+                prefetch_addresses(&level[index & !3], 4);
+                inputs.push(get_input(children, index));
+            }
         }
-        nodes.iter_mut().for_each(|(_, index)| *index /= 4);
-        nodes.dedup();
+        let mut hashes = hash_inputs(&inputs).into_iter();
+        self.trees.retain_mut(|(position, range)| {
+            let levels = &mut updates[*position].tree.levels;
+            let (level, mut end, mut previous_parent) = (&mut levels[height][..], range.start, u32::MAX);
+            for position in range.clone() {
+                let index = self.indexes[position];
+                if let Some(node) = level.get_mut(index as usize) {
+                    *node = hashes.next().expect("each stored node has an input");
+                }
+                self.indexes[end] = index / 4;
+                end += usize::from(index / 4 != std::mem::replace(&mut previous_parent, index / 4));
+            }
+            range.end = end;
+            height + 1 < levels.len()
+        });
+    }
+}
+
+pub fn update_trees(updates: &mut [TreeUpdate]) {
+    let mut stale = StaleNodes { trees: Vec::with_capacity(updates.len()), indexes: Vec::new() };
+    for (position, update) in updates.iter_mut().enumerate() {
+        update.tree.resize_levels(update.records.len());
+        stale.indexes.extend_from_slice(update.indexes);
+        stale.trees.push((position, stale.indexes.len() - update.indexes.len()..stale.indexes.len()));
+    }
+    const RECORD_BYTES: usize = size_of::<BookRecord>();
+    stale.update_level::<64>(updates, 0, |records, index| {
+        pad_input(&records[RECORD_BYTES * index..][..RECORD_BYTES])
+    });
+    for height in 1..=DEPTH {
+        stale.update_level::<128>(updates, height, |children, index| pad_input(&children[128 * index..]));
     }
     let mut trees = Vec::from_iter(
         updates.iter_mut().filter(|update| !update.indexes.is_empty()).map(|update| &mut *update.tree),
@@ -120,17 +165,18 @@ pub fn update_trees(updates: &mut [TreeUpdate]) {
         .iter_mut()
         .for_each(|tree| tree.root = tree.levels[tree.levels.len() - 1].first().copied().unwrap_or(ZERO));
     trees.sort_unstable_by_key(|tree| tree.levels.len());
+    let mut inputs = Vec::from_iter(trees.iter().map(|tree| [tree.root, ZERO, ZERO, ZERO]));
     for height in 1..=DEPTH {
         let count = trees.partition_point(|tree| tree.levels.len() <= height);
-        let hashes =
-            hash_items::<_, 128>(&trees[..count], |tree, input| input[..32].copy_from_slice(&tree.root));
-        for (tree, hash) in trees.iter_mut().zip(hashes) {
-            tree.root = hash;
-            if height == SUBTREE_LEVEL_COUNT {
-                tree.subtree_root = hash;
-            }
+        for inputs in inputs[..count].chunks_mut(BATCH_LENGTH) {
+            let hashes = hash_parents(inputs);
+            inputs.iter_mut().zip(hashes).for_each(|(input, hash)| input[0] = hash);
+        }
+        if height == SUBTREE_LEVEL_COUNT {
+            trees[..count].iter_mut().zip(&inputs).for_each(|(tree, input)| tree.subtree_root = input[0]);
         }
     }
+    trees.iter_mut().zip(&inputs).for_each(|(tree, input)| tree.root = input[0]);
 }
 
 #[cfg(test)]

@@ -17,7 +17,7 @@ use crate::table::Index;
 use crate::vacancy_set::VacancySet;
 
 /// A count for each id. Only those above zero are stored.
-#[derive(Default)]
+#[derive(Debug, Default, PartialEq)]
 pub struct Counts(BTreeMap<u32, u32>);
 
 impl Counts {

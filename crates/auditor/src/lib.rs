@@ -18,6 +18,7 @@ mod arrival;
 mod assignment;
 mod auditor;
 mod block;
+mod book_changes;
 mod book_copies;
 mod book_table;
 mod book_tree;

@@ -41,6 +41,14 @@ pub fn hash_batch<const N: usize>(inputs: &[&[u8; N]]) -> [Hash; BATCH_LENGTH] {
     outputs
 }
 
+/// Returns the parent of each of at most `BATCH_LENGTH` sets of children.
+#[inline]
+pub fn hash_parents(children: &[[Hash; 4]]) -> [Hash; BATCH_LENGTH] {
+    let mut inputs = [&[0; 128]; BATCH_LENGTH];
+    inputs.iter_mut().zip(children).for_each(|(input, children)| *input = bytemuck::cast_ref(children));
+    hash_batch(&inputs[..children.len()])
+}
+
 /// Sets `leaves[index]` to the leaf of `records[index]` for the `count` indexes that `get_index` yields. The record
 /// type is larger than a leaf.
 pub fn hash_records<T: Pod>(

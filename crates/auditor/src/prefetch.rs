@@ -30,6 +30,14 @@ pub fn prefetch_struct<T>(value: &T) {
     prefetch_addresses(std::ptr::from_ref(value), 1);
 }
 
+/// Starts to load every cache line of `items`.
+#[inline]
+pub fn prefetch_all<T>(items: &[T]) {
+    if !items.is_empty() {
+        prefetch_addresses(items.as_ptr(), items.len());
+    }
+}
+
 /// Starts to load every cache line of `_count` values from `_start`, which need not be valid.
 #[inline]
 pub fn prefetch_addresses<T>(_start: *const T, _count: usize) {

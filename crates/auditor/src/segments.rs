@@ -183,7 +183,7 @@ impl SubtreeRoots {
     /// Lists every table outside the books, and the books that have `changes`. `commitment` has been updated with those.
     pub(crate) fn from_commitment(commitment: &Commitment, changes: &StateChanges) -> Self {
         let mut listed = Self::default();
-        let markets = changes.books.iter().map(|book| book.market);
+        let markets = changes.books.iter_markets();
         commitment.visit_subtree_roots(markets, |table, length, roots| {
             listed.tables.push((table.get_number(), length as u32));
             listed.roots.extend_from_slice(roots);

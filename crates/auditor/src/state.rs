@@ -9,14 +9,15 @@ use bytemuck::Pod;
 
 use crate::Hash;
 use crate::acceptance_filter::AcceptanceFilter;
+use crate::book_changes::{BookChanges, MarketChanges};
 use crate::book_table::{Book, BookJournal};
 use crate::extensions::{ExtensionChanges, Extensions};
 use crate::genesis::GenesisValidators;
 use crate::groups::{GroupMismatch, GroupVerifier};
 use crate::indexes::{HoldIndex, TradeSequenceIndex, WalletHoldCounts};
 use crate::payment_index::{IndexChange, PaymentIndex};
-use crate::records::{Account, Asset, Global, Hold, Market, Order, Policy, Seat, TradeSequence, Wallet};
-use crate::table::{Changes, LoggedTable, VerifiedTable};
+use crate::records::{Account, Asset, Global, Hold, Market, Policy, TradeSequence, Wallet};
+use crate::table::{ChangeSlices, Changes, LoggedTable, VerifiedTable};
 use crate::validators::Governance;
 
 /// Names one of the state's tables.
@@ -95,13 +96,17 @@ pub struct TableChanges<'a> {
 
 impl<'a> TableChanges<'a> {
     pub(crate) fn new<T: Pod>(table: Table, changes: &'a Changes<T>) -> Self {
+        Self::from_slices(table, changes.as_slices())
+    }
+
+    fn from_slices<T: Pod>(table: Table, changes: ChangeSlices<'a, T>) -> Self {
         Self {
             table,
             record_size: size_of::<T>(),
             old_length: changes.old_length,
-            indexes: &changes.indexes,
-            before: bytemuck::cast_slice(&changes.before),
-            after: bytemuck::cast_slice(&changes.after),
+            indexes: changes.indexes,
+            before: bytemuck::cast_slice(changes.before),
+            after: bytemuck::cast_slice(changes.after),
         }
     }
 
@@ -152,27 +157,12 @@ pub struct State {
     pub acceptance_filter: AcceptanceFilter,
 }
 
-#[derive(Debug, PartialEq, Eq)]
-pub struct BookChanges {
-    pub market: u32,
-    pub seats: Changes<Seat>,
-    pub orders: Changes<Order>,
-}
-
-impl BookChanges {
-    /// Returns those of the seats and of the orders.
-    pub fn get_indexes(&self) -> [&[u32]; 2] {
-        [&self.seats.indexes, &self.orders.indexes]
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StateChanges {
     pub wallets: Arc<Changes<Wallet>>,
     pub accounts: Arc<Changes<Account>>,
     pub minor: Arc<MinorChanges>,
-    /// One for each market whose record, seats or orders were written, by ascending id.
-    pub books: Arc<Vec<BookChanges>>,
+    pub books: Arc<MarketChanges>,
 }
 
 /// The changes to everything but wallets, accounts, seats and orders.
@@ -252,10 +242,10 @@ impl State {
         self.markets.revert_changes(&changes.minor.markets);
         self.extensions.revert_changes(&changes.minor.extensions);
         self.payment_index.revert_changes(&changes.minor.payment_index);
-        for book_changes in changes.books.iter() {
+        for book_changes in changes.books.iter_books() {
             let book = &mut self.books[book_changes.market as usize];
-            book.seats.revert_changes(&book_changes.seats);
-            book.orders.revert_changes(&book_changes.orders);
+            book.seats.revert_changes(book_changes.seats);
+            book.orders.revert_changes(book_changes.orders);
             self.deadline_markets.insert(book_changes.market);
         }
         self.books.truncate(self.markets.len());
@@ -349,10 +339,10 @@ impl StateChanges {
             TableChanges::new(Table::Policies, &self.minor.policies),
             TableChanges::new(Table::TradeSequences, &self.minor.trade_sequences),
         ];
-        let book_tables = self.books.iter().flat_map(|BookChanges { market, seats, orders }| {
+        let book_tables = self.books.iter_books().flat_map(|BookChanges { market, seats, orders }| {
             [
-                TableChanges::new(Table::Seats(*market), seats),
-                TableChanges::new(Table::Orders(*market), orders),
+                TableChanges::from_slices(Table::Seats(market), seats),
+                TableChanges::from_slices(Table::Orders(market), orders),
             ]
         });
         tables

@@ -68,18 +68,30 @@ impl<T> Index<T> for () {
 }
 
 /// The records of one table that a block wrote.
-#[derive(Debug, PartialEq, Eq)]
-pub struct Changes<T> {
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ChangeLists<I, R> {
     pub old_length: u32,
     /// Ascending and distinct.
-    pub indexes: Vec<u32>,
+    pub indexes: I,
     /// The prior value for each of `indexes`; zeroed if the block appended the record.
-    pub before: Vec<T>,
+    pub before: R,
     /// The value after the block for each of `indexes`.
-    pub after: Vec<T>,
+    pub after: R,
 }
 
-impl<T: Pod> Changes<T> {
+pub type Changes<T> = ChangeLists<Vec<u32>, Vec<T>>;
+pub type ChangeSlices<'a, T> = ChangeLists<&'a [u32], &'a [T]>;
+
+impl<T: Pod, I: Deref<Target = [u32]>, R: Deref<Target = [T]>> ChangeLists<I, R> {
+    pub fn as_slices(&self) -> ChangeSlices<'_, T> {
+        ChangeLists {
+            old_length: self.old_length,
+            indexes: &self.indexes,
+            before: &self.before,
+            after: &self.after,
+        }
+    }
+
     pub fn get_new_length(&self) -> u32 {
         self.indexes.last().map_or(0, |index| index + 1).max(self.old_length)
     }
@@ -94,7 +106,7 @@ impl<T: Pod> Changes<T> {
 
     /// Yields the index, the prior value and the new value of each changed record.
     pub fn iter_pairs(&self) -> impl Iterator<Item = (u32, &T, &T)> {
-        let values = self.before.iter().zip(&self.after);
+        let values = self.before.iter().zip(self.after.iter());
         self.indexes.iter().zip(values).map(|(&index, (before, after))| (index, before, after))
     }
 }
@@ -176,13 +188,13 @@ impl<T: Pod, I: Index<T>, S: Storage<T>> IndexedTable<T, I, S> {
     }
 
     /// Undoes the latest block that has not been undone.
-    pub fn revert_changes(&mut self, changes: &Changes<T>) {
+    pub fn revert_changes(&mut self, changes: ChangeSlices<'_, T>) {
         // A key may have moved between records, so all removals precede all insertions.
-        for &index in &changes.indexes {
+        for &index in changes.indexes {
             self.lookup.remove(index, &self.records.get_record(index as usize));
         }
         self.records.set_length(changes.old_length as usize);
-        for (&index, before) in changes.indexes.iter().zip(&changes.before) {
+        for (&index, before) in changes.indexes.iter().zip(changes.before) {
             if index < changes.old_length {
                 self.records.update_record(index as usize, |record| *record = *before);
                 self.lookup.insert(index, before);
@@ -260,7 +272,7 @@ impl<T: Pod, I: Index<T>> LoggedTable<T, I> {
 
     /// Undoes the latest block that has not been undone.
     pub fn revert_changes(&mut self, changes: &Changes<T>) {
-        self.table.revert_changes(changes);
+        self.table.revert_changes(changes.as_slices());
         self.old_length = changes.old_length;
     }
 }

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use foldhash::HashMap;
 use parking_lot::RwLock;
 
-use super::hashing::{Children, hash_children, hash_nodes};
+use super::hashing::{Children, hash_children};
 use super::operands::GroupList;
 use super::overlay::WrittenGroup;
 use super::preparation::{CHUNK_GROUP_COUNT, Preparation, prepare_chunks};
@@ -15,7 +15,7 @@ use super::{GroupMismatch, GroupVerifier, GroupedRecord, Operands};
 use crate::Hash;
 use crate::completion::HASH_POOL;
 use crate::fault::Fault;
-use crate::merkle::{BATCH_LENGTH, replace_with_parents};
+use crate::merkle::{BATCH_LENGTH, hash_parents, replace_with_parents};
 use crate::prefetch::{prefetch_item, prefetch_struct};
 use crate::records::{Account, Wallet};
 use crate::table::Storage;
@@ -213,7 +213,7 @@ fn compute_nodes<T: GroupedRecord>(groups: &[WrittenGroup<'_, T>], old_children:
         }
         children
             .chunks(BATCH_LENGTH)
-            .for_each(|batch| nodes.extend_from_slice(&hash_nodes(batch)[..batch.len()]));
+            .for_each(|batch| nodes.extend_from_slice(&hash_parents(batch)[..batch.len()]));
     }
     nodes
 }

@@ -2,7 +2,7 @@
 //! padded wallet, or four accounts.
 
 use super::GroupedRecord;
-use crate::merkle::{BATCH_LENGTH, hash_batch};
+use crate::merkle::{BATCH_LENGTH, hash_batch, hash_parents};
 use crate::{Hash, ZERO};
 
 const INPUT_BYTES: usize = 128;
@@ -29,14 +29,6 @@ pub fn hash_children<'a, T: GroupedRecord>(children: impl Iterator<Item = &'a [u
     hash_batch(&buffers.each_ref()[..count])
 }
 
-/// Returns the nodes of at most `BATCH_LENGTH` groups.
-#[inline]
-pub fn hash_nodes(groups: &[Children]) -> [Hash; BATCH_LENGTH] {
-    let mut inputs = [&[0; INPUT_BYTES]; BATCH_LENGTH];
-    inputs.iter_mut().zip(groups).for_each(|(input, children)| *input = bytemuck::cast_ref(children));
-    hash_batch(&inputs[..groups.len()])
-}
-
 /// Sets `children` for at most four whole groups in `bytes`.
 #[inline]
 pub fn hash_group_children<T: GroupedRecord>(bytes: &[u8], children: &mut [Children]) {
@@ -57,6 +49,6 @@ pub fn hash_groups<T: GroupedRecord>(bytes: &[u8], nodes: &mut [Hash]) {
         for (bytes, children) in bytes.chunks(4 * group_bytes).zip(children.chunks_mut(4)) {
             hash_group_children::<T>(bytes, children);
         }
-        nodes.copy_from_slice(&hash_nodes(children)[..children.len()]);
+        nodes.copy_from_slice(&hash_parents(children)[..children.len()]);
     }
 }

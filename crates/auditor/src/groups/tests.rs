@@ -424,6 +424,10 @@ fn forks_and_a_concurrent_committer_change_no_result() {
             _ => {}
         }
         assert!(write_snapshot(&pair.auditor) == chain.last().unwrap().1, "the records differ");
+        assert_eq!(
+            pair.auditor.state.wallet_hold_counts.counts,
+            pair.reference.state.wallet_hold_counts.counts
+        );
     }
     drop(sender);
     committer.join().unwrap();

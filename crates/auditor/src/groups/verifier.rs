@@ -6,11 +6,11 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use rayon::prelude::*;
 
-use super::hashing::{Children, hash_group_children, hash_nodes};
+use super::hashing::{Children, hash_group_children};
 use super::overlay::Overlay;
 use super::{GroupMismatch, GroupNodes, GroupSource, GroupedRecord};
 use crate::ZERO;
-use crate::merkle::BATCH_LENGTH;
+use crate::merkle::{BATCH_LENGTH, hash_parents};
 use crate::prefetch::prefetch_addresses;
 
 /// A long read copies this many groups at a time, which stay in the L2 cache.
@@ -98,7 +98,7 @@ impl<T: GroupedRecord> GroupVerifier<T> {
                 prefetch_addresses(children_end.wrapping_add(BATCH_LENGTH - 4), 4);
                 hash_group_children::<T>(bytemuck::cast_slice(records), children);
             }
-            for (&group, node) in groups.iter().zip(&hash_nodes(children)) {
+            for (&group, node) in groups.iter().zip(&hash_parents(children)) {
                 if node != nodes.get_node(group) {
                     return Err(GroupMismatch { table: T::TABLE, group });
                 }

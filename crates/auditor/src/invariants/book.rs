@@ -8,11 +8,11 @@ use super::deadlines::{is_past, is_reached};
 use super::priority::{Assertions, Rank};
 use super::{Execution, MarketExcerpt, Verdict, ensure_invariant, violate_invariant};
 use crate::block::BlockHeader;
+use crate::book_changes::BookChanges;
 use crate::book_copies::BookCopy;
 use crate::events::OrderEvent;
 use crate::records::{BUY, Deadline, Market, Order, SELL, Seat, is_vacant};
 use crate::rules::Rules;
-use crate::state::BookChanges;
 
 pub struct ExpectedSeat {
     index: u32,
@@ -71,7 +71,7 @@ pub struct ExpectedBook<'a> {
     execution: Execution<'a, &'a MarketExcerpt<'a>>,
     /// After the block.
     copy: &'a BookCopy,
-    changes: &'a BookChanges,
+    changes: &'a BookChanges<'a>,
     pub id: u32,
     pub market: Market,
     seats: HashMap<u32, ExpectedSeat>,
@@ -85,7 +85,7 @@ impl<'a> ExpectedBook<'a> {
     pub fn new(
         execution: Execution<'a, &'a MarketExcerpt<'a>>,
         copy: &'a BookCopy,
-        changes: &'a BookChanges,
+        changes: &'a BookChanges<'a>,
     ) -> Verdict<Self> {
         let (id, mut market) = (changes.market, execution.state.markets[changes.market as usize]);
         if let Ok(position) = execution.changes.markets.indexes.binary_search(&id) {

@@ -3,15 +3,16 @@
 use foldhash::HashMap;
 
 use super::{MarketExcerpt, Verdict, ensure_invariant, subtract_amount};
+use crate::book_changes::{BookChanges, MarketChanges};
 use crate::book_copies::BookCopy;
 use crate::records::{Account, BUY, Funds, MAX_ASSETS, is_vacant};
-use crate::state::{BookChanges, MinorChanges};
+use crate::state::MinorChanges;
 use crate::table::Changes;
 
 pub fn check_supplies(
     &MarketExcerpt { markets, accounts }: &MarketExcerpt,
     changes: &MinorChanges,
-    books: &[BookChanges],
+    books: &MarketChanges,
 ) -> Verdict {
     #[derive(Clone, Copy, Default)]
     struct Deltas {
@@ -44,7 +45,7 @@ pub fn check_supplies(
     let subtract_funds = |after: Funds, before: Funds| {
         subtract_amount(after.free, before.free) + subtract_amount(after.locked, before.locked)
     };
-    for book_changes in books {
+    for book_changes in books.iter_books() {
         let market = &markets[book_changes.market as usize];
         for (_, before, after) in book_changes.seats.iter_pairs() {
             deltas[market.base_asset as usize].funds += subtract_funds(after.base, before.base);

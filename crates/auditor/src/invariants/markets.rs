@@ -12,8 +12,8 @@ use super::{
 use crate::book_copies::BookCopy;
 use crate::events::{Event, Events, OrderEvent, Receipt};
 
+use crate::book_changes::BookChanges;
 use crate::records::{BUY, Deadline, MAX_MARKET_ORDERS, SELL};
-use crate::state::BookChanges;
 use crate::transaction::{Instruction, NewOrder, Quote, TimeInForce};
 
 /// The fills and cancellations after which a taker may stop early.
@@ -58,7 +58,7 @@ fn follow_wallet_freeze(
 pub fn check_market<'a>(
     execution: Execution<'a, &'a MarketExcerpt<'a>>,
     copy: &'a BookCopy,
-    changes: &'a BookChanges,
+    changes: &'a BookChanges<'a>,
     steps: &MarketSteps,
 ) -> Verdict {
     let (steps, removals) = steps.get_market(changes.market);

@@ -25,12 +25,13 @@ mod temporary_sequences;
 mod trade_sequences;
 
 use crate::block::CheckedBlock;
+use crate::book_changes::{BookChanges, MarketChanges};
 use crate::book_copies::BookCopy;
 use crate::events::{Event, Events, Receipt};
 use crate::fault::Fault;
 use crate::receipts::Receipts;
 use crate::records::{Account, Market, Wallet};
-use crate::state::{BookChanges, MinorChanges, State};
+use crate::state::{MinorChanges, State};
 use crate::table::Changes;
 pub use excerpt::StateExcerpt;
 pub use history::History;
@@ -118,7 +119,7 @@ impl MarketExcerpt<'_> {
 
 impl<'a> Execution<'a, &'a MarketExcerpt<'a>> {
     /// Checks supplies and held amounts.
-    pub fn check_totals(self, books: &[BookChanges]) -> Verdict {
+    pub fn check_totals(self, books: &MarketChanges) -> Verdict {
         conservation::check_supplies(self.state, self.changes, books)?;
         conservation::check_holds(self.state.accounts, self.changes)
     }
@@ -127,7 +128,7 @@ impl<'a> Execution<'a, &'a MarketExcerpt<'a>> {
     pub fn check_book(
         self,
         book: &'a BookCopy,
-        changes: &'a BookChanges,
+        changes: &'a BookChanges<'a>,
         steps: Option<&MarketSteps>,
     ) -> Verdict {
         conservation::check_book(book, self.state.markets[changes.market as usize].lot_size, changes)?;

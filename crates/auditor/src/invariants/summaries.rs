@@ -8,11 +8,13 @@ use super::priority::Rank;
 use super::trade_sequences::SequenceOwners;
 use super::{Verdict, ensure_invariant};
 use crate::block::BlockHeader;
+use crate::book_changes::BookChanges;
 use crate::column::Column;
 use crate::events::{Event, Receipt};
+use crate::prefetch::{prefetch_all, prefetch_item, prefetch_value};
 use crate::records::{BUY, Deadline, Hold, Order, Record, SELL, Seat, is_vacant};
-use crate::state::{BookChanges, MinorChanges, State};
-use crate::table::Changes;
+use crate::state::{MinorChanges, State};
+use crate::table::ChangeSlices;
 
 const FANOUT: usize = 8;
 /// The work after which a block may leave a deadline to the next block.
@@ -132,6 +134,18 @@ impl<T: Summarized> SummaryTree<T> {
         }
     }
 
+    /// Starts to load what an update of the records at the ascending `indexes` reads.
+    fn prefetch_paths(&self, records: &[T], indexes: &[u32]) {
+        for group in indexes.chunk_by(|left, right| left / FANOUT as u32 == right / FANOUT as u32) {
+            let mut index = group[0] as usize / FANOUT;
+            prefetch_all(records.chunks(FANOUT).nth(index).unwrap_or_default());
+            for level in &self.levels {
+                index /= FANOUT;
+                prefetch_all(level.chunks(FANOUT).nth(index).unwrap_or_default());
+            }
+        }
+    }
+
     fn get_root(&self) -> Option<&T::Summary> {
         self.levels.last()?.first()
     }
@@ -157,7 +171,7 @@ impl<T: Summarized> SummaryTree<T> {
 }
 
 /// Returns the indexes of the records that were appended, or whose summary changed.
-fn list_resummarized<T: Summarized>(changes: &Changes<T>) -> Vec<u32> {
+fn list_resummarized<T: Summarized>(changes: &ChangeSlices<T>) -> Vec<u32> {
     let has_new_summary = |(index, before, after): &(u32, &T, &T)| {
         *index >= changes.old_length || before.summarize_record() != after.summarize_record()
     };
@@ -184,6 +198,25 @@ impl BookSummaries {
             orders,
             [&list_resummarized(&changes.seats), &list_resummarized(&changes.orders)],
         );
+    }
+
+    /// Starts to load what `prefetch_records` itself reads.
+    pub fn prefetch_levels(&self) {
+        prefetch_all(&self.seats.levels);
+        prefetch_all(&self.orders.levels);
+    }
+
+    /// Starts to load the records at `indexes`, and what `apply_changes` reads for them.
+    pub fn prefetch_records(
+        &self,
+        seats: &[Seat],
+        orders: &[Order],
+        [seat_indexes, order_indexes]: [&[u32]; 2],
+    ) {
+        // A write seldom changes a seat's summary.
+        seat_indexes.iter().for_each(|index| prefetch_item(seats, *index as usize));
+        self.seats.get_root().into_iter().for_each(prefetch_value);
+        self.orders.prefetch_paths(orders, order_indexes);
     }
 
     pub fn get_deadlines(&self) -> BookDeadlines {

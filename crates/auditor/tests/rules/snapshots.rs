@@ -1,6 +1,10 @@
 //! The loader and the streaming scan accept and refuse the same snapshots.
 
-use mesa_auditor::{Auditor, InvariantScan, SnapshotError, Table, verify_snapshot};
+use std::sync::Arc;
+
+use mesa_auditor::{
+    Auditor, GroupSource, GroupedTable, HashedTables, InvariantScan, SnapshotError, Table, verify_snapshot,
+};
 
 use crate::support::instructions::*;
 use crate::support::*;
@@ -132,23 +136,45 @@ fn small_snapshot_is_refused_under_an_address_space_limit() {
     }
 }
 
+/// The wallets and the accounts of a snapshot.
+struct FixedSource([Vec<u8>; 2]);
+
+impl GroupSource for FixedSource {
+    fn copy_groups(&self, table: GroupedTable, groups: &[u32], bytes: &mut [u8]) {
+        for (group, copy) in groups.iter().zip(bytes.chunks_mut(table.get_group_bytes())) {
+            let stored = self.0[table as usize].chunks(copy.len()).nth(*group as usize).unwrap();
+            copy[..stored.len()].copy_from_slice(stored);
+        }
+    }
+
+    fn prefetch_groups(&self, _: GroupedTable, _: &[u32]) {}
+
+    fn get_height(&self) -> u64 {
+        0
+    }
+}
+
 /// Loads `snapshot` as a start does, and passes the pieces in descending order. Each is given to `change_piece` first.
 fn load_in_pieces(snapshot: &[u8], change_piece: impl Fn(&mut [u8])) -> Result<Auditor, SnapshotError> {
     let mut rest = &snapshot[212..];
     let tables = [80, 32].map(|record_size| {
         let length = u32::from_le_bytes(rest.split_off(..4).unwrap().try_into().unwrap()) as usize;
-        (length, record_size, rest.split_off(..length * record_size).unwrap())
+        let mut bytes = rest.split_off(..length * record_size).unwrap().to_vec();
+        bytes.chunks_mut(8192 * record_size).for_each(&change_piece);
+        (length, record_size, bytes)
     });
     let read_records = |sinks: [mesa_auditor::RecordSink<'_>; 2]| {
-        for (sink, (_, record_size, bytes)) in sinks.into_iter().zip(tables) {
-            for (index, mut piece) in bytes.chunks(8192 * record_size).map(<[u8]>::to_vec).enumerate().rev() {
-                change_piece(&mut piece);
-                sink(8192 * index, &piece);
-            }
+        for (sink, (_, record_size, bytes)) in sinks.into_iter().zip(&tables) {
+            bytes
+                .chunks(8192 * record_size)
+                .enumerate()
+                .rev()
+                .for_each(|(index, piece)| sink(8192 * index, piece));
         }
     };
-    let tables = mesa_auditor::PreloadedTables::load(tables.map(|table| table.0), read_records)?.0;
-    Auditor::load_confirmed_state(&[&snapshot[..212], rest].concat()[..], tables)
+    let hashed = HashedTables::load(tables.each_ref().map(|table| table.0), read_records)?.0;
+    let source = Arc::new(FixedSource(tables.map(|table| table.2)));
+    Auditor::load_with_source(&[&snapshot[..212], rest].concat()[..], hashed, source)
 }
 
 #[test]
