@@ -4,8 +4,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use mesa_ledger::{ExecutionOutput, State, compute_receipts_hash, prefetch_following_bytes};
-use mesa_types::{BlockId, BlockResult, ExecutedBlock, RuleSet};
+use mesa_ledger::{
+    ExecutionOutput, State, compute_receipts_hash, compute_receipts_hash_on_pool, prefetch_following_bytes,
+};
+use mesa_types::{BlockId, BlockResult, ExecutedBlock, Hash, ReceiptList, RuleSet};
 
 use crate::masked_states::MaskedStates;
 use crate::prepare::PreparedBlock;
@@ -102,21 +104,23 @@ impl Executor {
         self.state.finish_block(block.get_header(), block.get_id(), &mut output);
         let (is_parallel, run_duration) = (unmerged.is_some(), start_time.elapsed());
 
-        let commit_receipts = || {
+        let commit_receipts = |compute_hash: fn(&ReceiptList) -> Hash| {
             let receipts = match unmerged {
                 Some(unmerged) => unmerged.merge_receipts(&output.receipts),
                 None => output.receipts,
             };
-            (compute_receipts_hash(&receipts), receipts)
+            (compute_hash(&receipts), receipts)
         };
-        let (delta, (receipts_hash, receipts)) = if block.get_entry_count() >= PARALLEL_HASH_RECEIPT_COUNT {
-            rayon::join(|| self.state.commit_block(), commit_receipts)
-        } else if is_parallel
-            || prepared.is_replayed && block.get_entry_count() >= PARALLEL_REPLAY_RECEIPT_COUNT
+        let min_entry_count =
+            if prepared.is_replayed { PARALLEL_REPLAY_RECEIPT_COUNT } else { PARALLEL_HASH_RECEIPT_COUNT };
+        let (delta, (receipts_hash, receipts)) = if is_parallel || block.get_entry_count() >= min_entry_count
         {
-            rayon::join(|| self.state.commit_block_with_threshold(0), commit_receipts)
+            rayon::join(
+                || self.state.commit_block_with_threshold(0),
+                || commit_receipts(compute_receipts_hash_on_pool),
+            )
         } else {
-            let committed_receipts = commit_receipts();
+            let committed_receipts = commit_receipts(compute_receipts_hash);
             (self.state.commit_block(), committed_receipts)
         };
         let result = BlockResult {

@@ -341,9 +341,16 @@ impl Executors {
         }
     }
 
+    /// The primary rehashes meanwhile on its own pool. On the global one it would wait for the next block's signatures.
     pub(crate) fn roll_back_to(&mut self, block_id: BlockId) {
-        self.primary.lock().roll_back_to(block_id);
+        let ((sender, completion), executor) = (bounded(1), self.primary.clone());
+        let job = move || {
+            executor.lock().roll_back_to(block_id);
+            sender.send(()).ok();
+        };
+        self.primary_jobs.send(Box::new(job)).expect("the primary's thread outlives its queue");
         self.auditor.lock().rollback_to(&block_id.0).ok();
+        completion.recv().expect("the primary runs every queued job");
     }
 
     pub(crate) fn get_tip_id(&self) -> BlockId {

@@ -10,6 +10,8 @@ use crate::memory::prefetch_for_write;
 
 /// Books are hashed together until they have this many writes. Their nodes then still fit in the L2 cache.
 const GROUP_WRITE_COUNT: usize = 1024;
+/// A rollback hashes this many books together.
+const ROLLBACK_GROUP_LENGTH: usize = 32;
 
 /// Hashes the changes since the last commit of `books`, on the current rayon pool if `is_parallel`. Returns the changes
 /// and the undo of each book that differs from before, or whose index is at least `prior_market_count`.
@@ -45,19 +47,26 @@ pub(crate) fn commit_books(
     }
 }
 
-/// Reverts the latest commit of the books in `undos`, which are sorted by market.
+/// Reverts the latest commit of the books in `undos`, which are sorted by market, on the current rayon pool if `is_parallel`.
 pub(crate) fn roll_back_books<'a>(
     books: impl Iterator<Item = &'a mut Book>,
     undos: Vec<(MarketId, BookUndo)>,
+    is_parallel: bool,
 ) {
     let mut undos = undos.into_iter().peekable();
-    let (mut books, undos): (Vec<_>, Vec<_>) = books
-        .filter_map(|book| undos.next_if(|(id, _)| *id == book.id).map(|(_, undo)| (book, undo)))
-        .unzip();
-    let mut update = ForestUpdate::default();
-    books.iter_mut().zip(undos).for_each(|(book, undo)| book.roll_back(undo, &mut update));
-    update.hash_trees();
-    refresh_leaves(&mut books);
+    let mut books = Vec::from_iter(
+        books.filter_map(|book| undos.next_if(|(id, _)| *id == book.id).map(|(_, undo)| (book, undo))),
+    );
+    let roll_back_group = |group: &mut [(&mut Book, BookUndo)]| {
+        let mut update = ForestUpdate::default();
+        group.iter_mut().for_each(|(book, undo)| book.roll_back(std::mem::take(undo), &mut update));
+        update.hash_trees();
+        refresh_leaves(&mut Vec::from_iter(group.iter_mut().map(|(book, _)| &mut **book)));
+    };
+    match is_parallel {
+        true => books.par_chunks_mut(ROLLBACK_GROUP_LENGTH).for_each(roll_back_group),
+        false => books.chunks_mut(ROLLBACK_GROUP_LENGTH).for_each(roll_back_group),
+    }
 }
 
 /// Computes the leaves of `books` from their records and trees.

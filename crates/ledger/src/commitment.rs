@@ -17,7 +17,8 @@ use crate::hashing::{BATCH_SIZE, NODE_BYTES, hash_batch, hash_records};
 
 /// The depth of the subtree that one pool task hashes.
 const TASK_DEPTH: usize = 6;
-const TASK_LEAF_COUNT: usize = ARITY.pow(TASK_DEPTH as u32);
+/// The same while a vote waits for the receipts, which are often longer than a record.
+const RECEIPT_TASK_DEPTH: usize = 4;
 
 /// Computes `state_hash` on the global rayon pool, with little extra memory.
 pub fn compute_state_hash(tables: &StateTables) -> Hash {
@@ -82,7 +83,12 @@ pub(crate) fn extend_commitment(
 
 /// Computes `receipts_hash`.
 pub fn compute_receipts_hash(receipts: &ReceiptList) -> Hash {
-    compute_root(receipts.len(), |range| hash_receipts(receipts, range))
+    compute_root(receipts.len(), TASK_DEPTH, |range| hash_receipts(receipts, range))
+}
+
+/// Like [`compute_receipts_hash`], in short tasks on the current rayon pool.
+pub fn compute_receipts_hash_on_pool(receipts: &ReceiptList) -> Hash {
+    compute_root(receipts.len(), RECEIPT_TASK_DEPTH, |range| hash_receipts(receipts, range))
 }
 
 pub(crate) fn hash_receipts(receipts: &ReceiptList, range: Range<usize>) -> Vec<Hash> {
@@ -93,12 +99,12 @@ pub(crate) fn hash_receipts(receipts: &ReceiptList, range: Range<usize>) -> Vec<
 fn commit_leaves(leaves: &[Hash]) -> TableCommitment {
     TableCommitment {
         length: leaves.len() as u32,
-        root: compute_root(leaves.len(), |range| leaves[range].to_vec()),
+        root: compute_root(leaves.len(), TASK_DEPTH, |range| leaves[range].to_vec()),
     }
 }
 
 fn commit_hashed<R: Pod + Sync>(records: &[R]) -> TableCommitment {
-    let root = compute_root(records.len(), |range| {
+    let root = compute_root(records.len(), TASK_DEPTH, |range| {
         let mut leaves = vec![Hash::ZERO; range.len()];
         for (batch, outputs) in records[range].chunks(BATCH_SIZE).zip(leaves.chunks_mut(BATCH_SIZE)) {
             hash_records(batch.iter().copied(), outputs);
@@ -108,15 +114,20 @@ fn commit_hashed<R: Pod + Sync>(records: &[R]) -> TableCommitment {
     TableCommitment { length: records.len() as u32, root }
 }
 
-fn compute_root(leaf_count: usize, get_leaves: impl Fn(Range<usize>) -> Vec<Hash> + Sync) -> Hash {
-    if leaf_count <= TASK_LEAF_COUNT {
+fn compute_root(
+    leaf_count: usize,
+    task_depth: usize,
+    get_leaves: impl Fn(Range<usize>) -> Vec<Hash> + Sync,
+) -> Hash {
+    let task_leaf_count = ARITY.pow(task_depth as u32);
+    if leaf_count <= task_leaf_count {
         return reduce_levels(get_leaves(0..leaf_count), DEPTH);
     }
     let subtree_roots = (0..leaf_count)
         .into_par_iter()
-        .step_by(TASK_LEAF_COUNT)
-        .map(|start| reduce_levels(get_leaves(start..leaf_count.min(start + TASK_LEAF_COUNT)), TASK_DEPTH));
-    reduce_levels(subtree_roots.collect(), DEPTH - TASK_DEPTH)
+        .step_by(task_leaf_count)
+        .map(|start| reduce_levels(get_leaves(start..leaf_count.min(start + task_leaf_count)), task_depth));
+    reduce_levels(subtree_roots.collect(), DEPTH - task_depth)
 }
 
 /// Computes the ancestor `level_count` levels above `nodes`.

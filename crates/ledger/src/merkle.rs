@@ -14,7 +14,7 @@ use crate::memory::prefetch_aligned;
 /// The number of leaves whose lower levels are hashed together, while their nodes are in the cache and the TLB.
 const PART_LEAF_COUNT: usize = 512;
 /// Fewer leaves are hashed on one thread.
-const PARALLEL_LEAF_COUNT: usize = 2048;
+const PARALLEL_LEAF_COUNT: usize = 1024;
 /// Levels with at most this many nodes are hashed on one thread.
 const SERIAL_LEVEL_NODE_COUNT: usize = 2048;
 

@@ -40,6 +40,8 @@ use crate::undo::{Checkpoint, Journal, list_indexes};
 
 /// A commit of fewer records runs on the calling thread, which saves wake-ups and takes about 2 ms at most.
 const PARALLEL_COMMIT_RECORD_COUNT: usize = 4096;
+/// The next block waits for a rollback, so that uses the pool from this many accounts and books.
+const PARALLEL_ROLLBACK_RECORD_COUNT: usize = 512;
 
 /// A record refers to one that does not exist.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -485,16 +487,26 @@ impl State {
         self.payment_logs.get_mut().roll_back(&undo.payment_logs);
         self.trade_sequences.get_mut().roll_back(&undo.trade_sequences);
         self.holds.get_mut().roll_back(&undo.holds, &self.accounts);
-        let changed = wallets.restore_records(&mut self.wallets);
-        self.wallets.release_newest_block();
-        self.wallet_tree.update_table(&self.wallets, &changed);
-        let changed = accounts.restore_records(&mut self.accounts);
-        self.accounts.release_newest_block();
-        self.account_tree.update_table(&self.accounts, &changed);
         let changed = assets.restore_records(&mut self.assets);
         self.asset_tree.update_table(&self.assets, &changed);
+        let is_parallel = accounts.count_records() + undo.books.len() >= PARALLEL_ROLLBACK_RECORD_COUNT;
+        let restore_wallets = || {
+            let changed = wallets.restore_records(&mut self.wallets);
+            self.wallets.release_newest_block();
+            self.wallet_tree.update_table(&self.wallets, &changed);
+        };
+        let restore_accounts = || {
+            let changed = accounts.restore_records(&mut self.accounts);
+            self.accounts.release_newest_block();
+            self.account_tree.update_table(&self.accounts, &changed);
+        };
         let changed = Vec::from_iter(undo.books.iter().map(|(id, _)| id.0));
-        roll_back_books(self.books.iter_mut().map(Mutex::get_mut), undo.books);
+        let restore_books =
+            || roll_back_books(self.books.iter_mut().map(Mutex::get_mut), undo.books, is_parallel);
+        match is_parallel {
+            true => _ = rayon::join(restore_accounts, || rayon::join(restore_wallets, restore_books)),
+            false => _ = (restore_accounts(), restore_wallets(), restore_books()),
+        }
         self.books.truncate(market_count);
         self.rehash_markets(&changed);
     }

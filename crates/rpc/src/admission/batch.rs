@@ -98,12 +98,14 @@ pub(super) struct BatchFiller {
 }
 
 impl BatchFiller {
-    /// Waits for jobs, and returns their batch, or `None` once the queue is closed. The caller holds `insertion_lock`
-    /// until the node has that batch.
-    pub fn fill_batch(&mut self, insertion_lock: &Arc<Mutex<()>>) -> Option<Batch> {
+    /// Returns the batch that starts with `first_turn`. The caller holds `insertion_lock` until the node has that batch.
+    pub fn fill_batch(
+        &mut self,
+        first_turn: (Arc<ClientConnection>, Job),
+        insertion_lock: &Arc<Mutex<()>>,
+    ) -> Batch {
         // Only jobs that are already queued are merged, so a lone job waits for nothing.
-        let (mut next_turn, mut batch, mut free_capacity) =
-            (Some(self.queue.wait_for_turn()?), Batch::default(), BATCH_SIZE);
+        let (mut next_turn, mut batch, mut free_capacity) = (Some(first_turn), Batch::default(), BATCH_SIZE);
         while let Some((client, first_job)) = next_turn {
             let slice_size = client.slice_size.load(Relaxed);
             let max_weight = match (free_capacity, slice_size) {
@@ -131,7 +133,7 @@ impl BatchFiller {
             let has_capacity = free_capacity > 0 && batch.refused_count < MAX_REFUSED_COUNT;
             next_turn = has_capacity.then(|| self.queue.try_start_turn()).flatten();
         }
-        Some(batch)
+        batch
     }
 
     /// Moves transactions of `client` to `batch`, up to `max_weight`, starting with `first_job`.

@@ -184,10 +184,12 @@ struct Pipeline {
 impl Pipeline {
     /// Returns `None` once the queue is closed.
     fn run_batch(&self) -> Option<()> {
+        // A thread that waited with the filler's lock would wake its successor for every batch.
+        let first_turn = self.queue.wait_for_turn()?;
         let insertion_lock = Arc::new(Mutex::new(()));
         let insertion_guard = insertion_lock.lock();
         let Batch { transactions, turns, predecessors, .. } =
-            self.filler.lock().fill_batch(&insertion_lock)?;
+            self.filler.lock().fill_batch(first_turn, &insertion_lock);
         let wait_for_predecessors = || predecessors.iter().for_each(|lock| drop(lock.lock()));
         let end_indexes = Vec::from_iter(turns.iter().scan(0, |index, turn| {
             *index +=

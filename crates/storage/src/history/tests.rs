@@ -97,3 +97,21 @@ fn a_log_without_blocks_opens_with_a_bounded_search_of_the_history() {
         assert!(byte_count < 3 << 20, "the start has read {byte_count} bytes, expected under 3 MiB");
     }
 }
+
+#[test]
+fn stores_with_different_stagger_percentages_end_no_volume_at_the_same_height() {
+    let [first_heights, second_heights] = [0, 3].map(|history_stagger_percent| {
+        let file_system = SimulatedFileSystem::new(0);
+        let directory = DataDirectory::open(&file_system.get_root().join("data"), CHAIN_ID).unwrap();
+        let config = StoreConfig {
+            history_stagger_percent,
+            history_retention_blocks: Some(800),
+            ..StoreConfig::default()
+        };
+        let log = BlockLog::open(&directory, 0).unwrap().0.get_reader();
+        let history = History::open(&directory, log, &config, crossbeam_channel::bounded(1).0).unwrap();
+        store_heights(&history, 1..700);
+        Vec::from_iter(history.list_volumes().iter().map(|volume| volume.get_heights().start))
+    });
+    assert_eq!((first_heights, second_heights), (vec![1, 201, 401, 601], vec![1, 195, 389, 583]));
+}
