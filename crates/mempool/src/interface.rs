@@ -145,7 +145,7 @@ pub struct PackedBlock {
     pub layout: Option<Layout>,
 }
 
-/// Totals since the start.
+/// Totals since the start, and the current cost target.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LaneCounters {
     /// Proposals that were rebuilt from batches.
@@ -162,4 +162,6 @@ pub struct LaneCounters {
     pub dropped_batch_count: u64,
     /// Peers that were banned for an invalid signature.
     pub ban_count: u64,
+    /// The mean cost target of the recent blocks.
+    pub cost_target: u64,
 }

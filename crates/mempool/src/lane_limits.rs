@@ -17,6 +17,8 @@ pub(crate) struct LaneLimits {
     pub send_bytes: usize,
     /// The part of them that no sender's backlog may take, because the other senders would wait behind it.
     pub reserved_bytes: usize,
+    /// The same for a backlog of market instructions. It is higher while leaders throttle, so that busy payers pass those.
+    pub market_reserved_bytes: usize,
     /// The lane is congested while more than this waits in it and for it, without the backlogs.
     pub congested_bytes: usize,
     /// Whether the executors limit the blocks.
@@ -44,6 +46,13 @@ fn compute_spare_share(config: &MempoolConfig, pool: &Pool, full_block_bytes: us
 }
 
 impl LaneLimits {
+    /// Returns the part of the backlogs' lengths that counts against `send_bytes`. Backlogs that were sent before the limits
+    /// fell must not close the lane to the senders that may pass them.
+    pub fn count_backlog_bytes(&self, market_bytes: usize, other_bytes: usize) -> usize {
+        (market_bytes.min(self.send_bytes - self.market_reserved_bytes) + other_bytes)
+            .min(self.send_bytes - self.reserved_bytes)
+    }
+
     /// `throttled_bytes` is the length of a full block, if the cost target is below the configured one. `is_busy_site`
     /// says that our site has a quorum, and that our own executors are busy.
     pub fn new(
@@ -62,10 +71,12 @@ impl LaneLimits {
             false => saturated_bytes / 3 + 3 * spare_bytes / 2,
         };
         let is_throttled = throttled_bytes.is_some();
+        let reserved_bytes = saturated_bytes.saturating_sub(spare_bytes) / 2;
         match can_broadcast {
             true => Self {
                 send_bytes: saturated_bytes + spare_bytes,
-                reserved_bytes: saturated_bytes.saturating_sub(spare_bytes) / 2,
+                reserved_bytes,
+                market_reserved_bytes: reserved_bytes + if is_throttled { reserved_bytes / 4 } else { 0 },
                 congested_bytes,
                 is_throttled,
             },
@@ -73,6 +84,7 @@ impl LaneLimits {
             false => Self {
                 send_bytes: saturated_bytes - lane_bytes / 2,
                 reserved_bytes: 0,
+                market_reserved_bytes: 0,
                 congested_bytes,
                 is_throttled,
             },

@@ -32,6 +32,12 @@ enum Class {
     Barrier,
 }
 
+/// Whether `entry` places, changes or cancels orders, which takes several times as long per unit of cost as a payment.
+pub(crate) fn is_market_entry(entry: &[u8]) -> bool {
+    let tag = Transaction::peek_instruction(entry).and_then(<[u8]>::first);
+    tag.is_some_and(|tag| MAKER_TAGS.contains(tag) || ORDER_TAGS.contains(tag))
+}
+
 fn classify_entry(entry: &[u8]) -> Class {
     match Transaction::peek_instruction(entry).unwrap_or_default() {
         [TRANSFER_TAG, ..] => Class::Other,

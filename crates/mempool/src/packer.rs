@@ -6,13 +6,14 @@ use std::iter::Peekable;
 use std::ops::Range;
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use foldhash::quality::FixedState;
-use foldhash::{HashMap, HashSet};
 use mesa_types::block::MAX_BLOCK_ENTRIES;
 use mesa_types::{BlockClock, SequenceId, Slot, Transaction, ValidatorId};
 
 use crate::discard_budget::DiscardBudget;
 use crate::exchange::wire::BatchId;
+use crate::maker_priority::is_market_entry;
 use crate::pool::{MIN_ENTRY_BYTES, Pool, PooledBatch, PooledEntry};
 use crate::wallet_table::Validity;
 use crate::{UNPAID_BYTES_PER_SLOT, WalletTable};
@@ -21,6 +22,8 @@ use crate::{UNPAID_BYTES_PER_SLOT, WalletTable};
 const QUANTUM_COST: u64 = 20_000;
 /// A sender with more pending entries has a backlog.
 const MAX_LIGHT_ENTRIES: usize = 16;
+/// One sender's backlog of payments passes the markets' backlogs with at most a block's target divided by this.
+const PAYER_SHARE_DIVISOR: u64 = 6;
 
 /// The block to pack, and how full it may be.
 pub(crate) struct PackingRequest {
@@ -34,7 +37,8 @@ pub(crate) struct PackingRequest {
     pub max_cost: u64,
     /// The scan of a lane ends after this many runs that cannot be packed.
     pub max_skipped_runs: usize,
-    /// Whether the executors limit `cost_target`. Light senders then get up to half of it before the backlogs do.
+    /// Whether the executors limit `cost_target`. Light senders then go first with up to half of it, and the
+    /// backlogs of payments second, up to three quarters.
     pub is_throttled: bool,
 }
 
@@ -85,8 +89,8 @@ struct Packer<'a> {
     wallets: &'a mut WalletTable,
     /// The first entries of the runs that were reached before their predecessor.
     waiting: HashMap<(SequenceId, u64), Candidate<'a>>,
-    /// The sequences that the current scan leaves out.
-    deferred_sequences: HashSet<SequenceId>,
+    /// The cost that each sequence with a backlog may still add in the current scan.
+    quotas: HashMap<SequenceId, u64>,
     unpaid_bytes: HashMap<ValidatorId, usize>,
     discard_budget: DiscardBudget,
     segments: Vec<Segment>,
@@ -110,14 +114,14 @@ pub(crate) fn select_entries(
     request: &PackingRequest,
     is_available: &impl Fn(BatchId) -> bool,
 ) -> Vec<Segment> {
-    let (waiting, unpaid_bytes, segments, byte_count, entry_count, cost, is_full, deferred_sequences) =
+    let (waiting, unpaid_bytes, segments, byte_count, entry_count, cost, is_full, quotas) =
         Default::default();
     let discard_budget = DiscardBudget::new(request.cost_target);
     let mut packer = Packer {
         request,
         wallets,
         waiting,
-        deferred_sequences,
+        quotas,
         unpaid_bytes,
         discard_budget,
         segments,
@@ -130,11 +134,19 @@ pub(crate) fn select_entries(
         postponed_runs: Vec::new(),
     };
     if request.is_throttled {
-        packer.deferred_sequences = find_busy_sequences(pool, request);
-        if !packer.deferred_sequences.is_empty() {
+        let backlogs = find_backlogs(pool, request);
+        packer.quotas.extend(backlogs.iter().map(|backlog| (backlog.sequence, 0)));
+        if !backlogs.is_empty() {
             packer.scan_lanes(pool, request.cost_target / 2, is_available);
-            packer.deferred_sequences.clear();
         }
+        let payers = Vec::from_iter(backlogs.iter().filter(|backlog| !backlog.is_market));
+        if (1..backlogs.len()).contains(&payers.len()) {
+            packer.quotas.extend(
+                payers.iter().map(|backlog| (backlog.sequence, request.cost_target / PAYER_SHARE_DIVISOR)),
+            );
+            packer.scan_lanes(pool, request.cost_target / 4 * 3, is_available);
+        }
+        packer.quotas.clear();
     }
     packer.scan_lanes(pool, request.cost_target, is_available);
     packer.segments
@@ -145,16 +157,30 @@ fn count_skippable_runs(pool: &Pool, origin: ValidatorId, request: &PackingReque
     pool.get_receive_limit(origin).div_ceil(MIN_ENTRY_BYTES).min(request.max_skipped_runs)
 }
 
-/// Returns the sequences that have over [`MAX_LIGHT_ENTRIES`] pending.
-fn find_busy_sequences(pool: &Pool, request: &PackingRequest) -> HashSet<SequenceId> {
-    let mut counts = HashMap::<SequenceId, usize>::default();
+/// A sequence that has over [`MAX_LIGHT_ENTRIES`] pending.
+struct Backlog {
+    sequence: SequenceId,
+    /// Whether its first entry above that number is a market instruction.
+    is_market: bool,
+}
+
+fn find_backlogs(pool: &Pool, request: &PackingRequest) -> Vec<Backlog> {
+    let (mut counts, mut backlogs) = (HashMap::<SequenceId, usize>::default(), Vec::new());
     for (origin, lane) in pool.iter_lanes() {
-        let entries = lane.iter_batches().flat_map(PooledBatch::iter_pending);
-        for entry in entries.take(count_skippable_runs(pool, origin, request)) {
-            *counts.entry(entry.sequence).or_default() += 1;
+        let entries =
+            lane.iter_batches().flat_map(|batch| batch.iter_pending().map(move |entry| (batch, entry)));
+        for (batch, entry) in entries.take(count_skippable_runs(pool, origin, request)) {
+            let count = counts.entry(entry.sequence).or_default();
+            if *count == MAX_LIGHT_ENTRIES {
+                backlogs.push(Backlog {
+                    sequence: entry.sequence,
+                    is_market: is_market_entry(batch.get_entry_bytes(entry)),
+                });
+            }
+            *count += 1;
         }
     }
-    counts.into_iter().filter(|(_, count)| *count > MAX_LIGHT_ENTRIES).map(|(sequence, _)| sequence).collect()
+    backlogs
 }
 
 /// A position in one lane.
@@ -267,7 +293,7 @@ impl<'a> Packer<'a> {
     /// whether the block or its ancestors have its nonce.
     fn offer_entry(&mut self, candidate: Candidate<'a>) -> bool {
         let &PooledEntry { sequence, nonce, .. } = candidate.get_entry();
-        if self.deferred_sequences.contains(&sequence) {
+        if self.has_spent_quota(sequence) {
             return false;
         }
         let expected_nonce = self.wallets.predict_nonce(sequence);
@@ -298,6 +324,10 @@ impl<'a> Packer<'a> {
         }
     }
 
+    fn has_spent_quota(&self, sequence: SequenceId) -> bool {
+        self.quotas.get(&sequence) == Some(&0)
+    }
+
     /// Of two runs that start with the same nonce, it keeps the longer.
     fn insert_waiting(&mut self, candidate: Candidate<'a>) {
         let entry = candidate.get_entry();
@@ -307,7 +337,7 @@ impl<'a> Packer<'a> {
         }
     }
 
-    /// Appends the entry if it fits, will consume its nonce, and is within its sender's allowance and the discard budget.
+    /// Appends the entry if it fits, will consume its nonce, and is within its quota, its sender's allowance and the discard budget.
     fn append_entry(&mut self, candidate: Candidate<'a>) -> bool {
         let (Candidate { origin, batch, .. }, entry) = (candidate, candidate.get_entry());
         let &PackingRequest { clock, rules_version, max_byte_count, cost_target, max_cost, .. } =
@@ -315,7 +345,8 @@ impl<'a> Packer<'a> {
         let bytes = batch.get_entry_bytes(entry);
         let Ok(transaction) = Transaction::decode(bytes) else { return false };
         let sender = self.wallets.identify_sender(entry.sequence, bytes);
-        if entry.nonce >= self.wallets.get_nonce_limit(entry.sequence, sender)
+        if self.has_spent_quota(entry.sequence)
+            || entry.nonce >= self.wallets.get_nonce_limit(entry.sequence, sender)
             || self.wallets.check_transaction(&transaction, clock, rules_version) != Validity::Executed
         {
             return false;
@@ -345,6 +376,9 @@ impl<'a> Packer<'a> {
         self.byte_count += entry.range.len();
         self.entry_count += 1;
         self.cost += cost;
+        if let Some(quota) = self.quotas.get_mut(&entry.sequence) {
+            *quota = quota.saturating_sub(cost);
+        }
         self.is_full = self.cost >= cost_target
             || self.cost + self.discard_budget.get_spent_cost() >= max_cost
             || self.entry_count >= MAX_BLOCK_ENTRIES;

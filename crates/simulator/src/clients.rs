@@ -31,10 +31,18 @@ pub(crate) struct Clients {
 }
 
 pub(crate) fn build_transaction(wallet: usize, nonce: u64) -> PendingTransaction {
+    build_with_instruction(wallet, nonce, Instruction::Noop)
+}
+
+pub(crate) fn build_with_instruction(
+    wallet: usize,
+    nonce: u64,
+    instruction: Instruction,
+) -> PendingTransaction {
     let (wallet, fee_account) = (WalletId(wallet as u32), AccountId(wallet as u32));
     let envelope = Envelope { wallet, nonce, expiry: Slot(u64::MAX).into(), fee: 0, fee_account };
     let authorization = Authorization { public_key: PublicKey::ZERO, signature: Signature::ZERO };
-    let body = TransactionBody::new(envelope, ShortList::default(), Instruction::Noop);
+    let body = TransactionBody::new(envelope, ShortList::default(), instruction);
     let (id, bytes) = body.encode_signed(&ChainId::ZERO, |_, _| authorization);
     PendingTransaction {
         id,

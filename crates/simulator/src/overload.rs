@@ -3,8 +3,9 @@
 use std::ops::Range;
 
 use mesa_mempool::{QueuePosition, SenderState};
+use mesa_types::{Instruction, MarketId};
 
-use crate::clients::build_transaction;
+use crate::clients::{build_transaction, build_with_instruction};
 use crate::{Simulation, Violation, from_millis};
 
 /// The scenario's own clients have the lower ones.
@@ -15,6 +16,8 @@ pub struct FloodingClients {
     /// By wallet.
     next_nonces: Vec<u64>,
     offered_count: usize,
+    /// If above 0, the first wallet offers this many further transactions per millisecond, and the others cancel orders.
+    pub payer_count_per_ms: usize,
 }
 
 /// What happened during one call of [`FloodingClients::submit_load`].
@@ -24,13 +27,17 @@ pub struct FloodReport {
     pub confirmed_count: u64,
     /// Those that admission did not take. They are not offered again.
     pub refused_count: u64,
+    /// The part of `refused_count` that the first wallet has.
+    pub payer_refused_count: u64,
+    /// The most transactions of the first wallet that its origin had not confirmed.
+    pub max_payer_pending_count: u64,
     /// The lowest cost target of process 0.
     pub min_cost_target: u64,
 }
 
 impl Default for FloodingClients {
     fn default() -> Self {
-        Self { next_nonces: vec![0; WALLETS.end], offered_count: 0 }
+        Self { next_nonces: vec![0; WALLETS.end], offered_count: 0, payer_count_per_ms: 0 }
     }
 }
 
@@ -48,19 +55,30 @@ impl FloodingClients {
         };
         let (initial_count, mut refused_count, mut min_cost_target) =
             (count_confirmed(simulation), 0, u64::MAX);
+        let (mut payer_refused_count, mut max_payer_pending_count) = (0, 0);
         for _ in 0..duration_ms {
-            for index in self.offered_count..self.offered_count + count_per_ms {
-                let wallet = WALLETS.start + index % WALLETS.len();
+            let indexes = self.offered_count..self.offered_count + count_per_ms;
+            let wallets = indexes.map(|index| WALLETS.start + index % WALLETS.len());
+            for wallet in wallets.chain(std::iter::repeat_n(WALLETS.start, self.payer_count_per_ms)) {
                 let running = simulation.get_running(origins.start + wallet % origins.len());
                 let sender =
                     SenderState { nonce: running.store.confirmed.nonces[wallet], fee_funds: u64::MAX };
-                let transaction = build_transaction(wallet, self.next_nonces[wallet]);
+                let (nonce, is_payer) = (self.next_nonces[wallet], wallet == WALLETS.start);
+                let cancel = Instruction::CancelOrder { market: MarketId(0), client_order_id: 0 };
+                let transaction = match is_payer || self.payer_count_per_ms == 0 {
+                    true => build_transaction(wallet, nonce),
+                    false => build_with_instruction(wallet, nonce, cancel),
+                };
                 let mut outbox = running.mempool.get_outbox().lock();
                 let is_admitted = !outbox.is_congested()
                     && outbox.find_position(&transaction.summary) != QueuePosition::BehindBacklog
                     && outbox.insert(transaction, sender).is_ok();
                 self.next_nonces[wallet] += u64::from(is_admitted);
                 refused_count += u64::from(!is_admitted);
+                if is_payer {
+                    payer_refused_count += u64::from(!is_admitted);
+                    max_payer_pending_count = max_payer_pending_count.max(nonce - sender.nonce);
+                }
             }
             self.offered_count += count_per_ms;
             for origin in origins.clone() {
@@ -75,6 +93,8 @@ impl FloodingClients {
         Ok(FloodReport {
             confirmed_count: count_confirmed(simulation) - initial_count,
             refused_count,
+            payer_refused_count,
+            max_payer_pending_count,
             min_cost_target,
         })
     }

@@ -16,6 +16,7 @@ use super::sequence_queue::SequenceQueue;
 use super::{OutboxError, PendingTransaction};
 use crate::allowances::SenderId;
 use crate::lane_limits::LaneLimits;
+use crate::maker_priority::is_market_entry;
 use crate::pool::MIN_ENTRY_BYTES;
 use crate::{BATCH_BYTES, BATCH_LIFETIME_SLOTS, UNPAID_BYTES_PER_SLOT, WalletTable};
 
@@ -52,6 +53,8 @@ enum Eligibility {
 pub(crate) struct LaneUsage {
     /// The length of those that have a leading nonce.
     pub leading_bytes: usize,
+    /// The part of that which leaders pack last, because a backlog of market instructions follows it. It delays no payment.
+    pub deferred_bytes: usize,
     /// The number and the length of those in the temporary sequences of each key.
     temporary_shares: HashMap<SenderId, (u64, usize)>,
 }
@@ -101,7 +104,7 @@ impl Schedule {
 
     /// Counts what waits for a block, without the sequences' backlogs, which delay only their own sequence.
     fn count_waiting_bytes(&self) -> usize {
-        self.usage.leading_bytes + self.ready_sequences.len() * MIN_ENTRY_BYTES
+        self.usage.leading_bytes - self.usage.deferred_bytes + self.ready_sequences.len() * MIN_ENTRY_BYTES
     }
 
     pub fn set_lane_usage(&mut self, limits: LaneLimits, usage: LaneUsage, has_new_block: bool) {
@@ -254,8 +257,11 @@ impl Schedule {
             // A sender may have as much in the lane as remains free, so a backlog never fills it.
             let lane_bytes = shared_bytes.max(nonce.saturating_sub(tip_nonce) as usize * byte_count);
             let is_leading = is_leading_nonce(nonce, tip_nonce);
-            let reserved_bytes =
-                if is_leading { lane_bytes } else { lane_bytes.max(self.limits.reserved_bytes) };
+            let reserved_bytes = lane_bytes.max(match is_leading {
+                true => 0,
+                false if is_market_entry(&transaction.bytes) => self.limits.market_reserved_bytes,
+                false => self.limits.reserved_bytes,
+            });
             if batch.get_byte_count() + reserved_bytes >= free_bytes
                 || (is_blocked && nonce.saturating_sub(tip_nonce) > MAX_BLOCKED_LEAD)
                 || (has_unpaid_fee && self.unpaid_bytes >= UNPAID_BYTES_PER_SLOT)

@@ -70,6 +70,27 @@ fn overload_keeps_the_throughput_and_the_latency_of_light_clients_and_skips_no_s
 }
 
 #[test]
+fn a_busy_payer_keeps_its_rate_and_its_latency_while_makers_overload_the_executors() {
+    [0, 12].into_par_iter().for_each(|site_delay_ms| {
+        let (mut simulation, mut flood) = start_simulation(build_scenario(site_delay_ms));
+        // It offers more than any maker.
+        flood.payer_count_per_ms = 2;
+        let mut run_load = |duration_ms| {
+            flood.submit_load(&mut simulation, 0..VALIDATOR_COUNT, 2 * CAPACITY_PER_MS, duration_ms).unwrap()
+        };
+        run_load(2_500);
+        let report = run_load(1_500);
+        println!("{site_delay_ms} ms: {report:?}");
+        assert!(
+            report.refused_count > 0 && report.confirmed_count as usize >= 1_200 * CAPACITY_PER_MS,
+            "{report:?}"
+        );
+        // The wallet's 3.2 transactions per millisecond then wait less than 150 ms.
+        assert!(report.payer_refused_count == 0 && report.max_payer_pending_count < 480, "{report:?}");
+    });
+}
+
+#[test]
 fn censor_is_reported_while_the_leaders_throttle() {
     let byzantine = vec![(6, BehaviorKind::Censoring)];
     let (mut simulation, mut flood) =

@@ -56,6 +56,17 @@ pub(super) fn collect_validator(monitor: &Monitor, scrape: &mut Scrape) {
     scrape.add_gauge("mempool_transactions", "Accepted transactions that await confirmation", pending_count);
     scrape.add_gauge("mempool_capacity", "The limit on them", monitor.mempool_capacity as u64);
     let lanes = monitor.node.mempool.get_counters();
+    scrape.add_gauge(
+        "block_cost_target",
+        "The recent blocks' mean cost target, which falls while the executors lag",
+        lanes.cost_target,
+    );
+    let is_congested = monitor.node.mempool.outbox.lock().is_congested();
+    scrape.add_gauge(
+        "lane_congested",
+        "1 while the heaviest connections wait for this validator's lane",
+        is_congested.into(),
+    );
     for (name, help, value) in [
         ("lane_assembled_blocks", "Proposals rebuilt from batches", lanes.assembled_block_count),
         (
