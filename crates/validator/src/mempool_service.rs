@@ -147,8 +147,7 @@ struct ConfirmedWallets(Arc<ChainStore>);
 
 impl WalletSource for ConfirmedWallets {
     fn read_wallets(&self, wallets: &[WalletId]) -> Vec<Option<Wallet>> {
-        let state = self.0.read_state(ReadLevel::Confirmed);
-        wallets.iter().map(|wallet| state.get_wallet(*wallet)).collect()
+        self.0.read_state(ReadLevel::Confirmed).get_wallets(wallets)
     }
 
     fn read_trade_sequence(&self, wallet: WalletId) -> TradeSequence {

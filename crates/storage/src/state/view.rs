@@ -10,10 +10,13 @@ use mesa_types::state::{
 use mesa_types::{AccountId, AssetId, Governance, MarketId, SequenceId, StateDelta, WalletId};
 
 use super::Table;
+use super::change_index::{ChangeBound, ChangeIndex};
 use super::pins::HeightPin;
 use crate::chain::Chain;
 use crate::workers::Shared;
 use crate::{ChainPosition, ReadLevel};
+
+const PREFETCH_GROUP_LENGTH: usize = 16;
 
 /// The state after one block. It blocks no other view. Drop it promptly, because the thread that applies finalized
 /// blocks cannot pass it.
@@ -99,8 +102,46 @@ impl<'a> StateView<'a> {
 
     /// Returns a wallet.
     pub fn get_wallet(&self, id: WalletId) -> Option<Wallet> {
-        let deltas = self.iter_deltas_from(self.shared.changes.wallets.get_last_change_bound(id.0));
-        get_record(&self.shared.base.wallets, deltas.map(|delta| &delta.wallets), id.0)
+        self.get_indexed_record(
+            &self.shared.base.wallets,
+            &self.shared.changes.wallets,
+            |delta| &delta.wallets,
+            id.0,
+        )
+    }
+
+    /// Like [`Self::get_wallet`] for each of `ids`, but it overlaps their cache misses.
+    pub fn get_wallets(&self, ids: &[WalletId]) -> Vec<Option<Wallet>> {
+        let mut wallets = Vec::with_capacity(ids.len());
+        for ids in ids.chunks(PREFETCH_GROUP_LENGTH) {
+            for id in ids {
+                self.shared.changes.wallets.prefetch_element(id.0);
+                self.shared.base.wallets.prefetch_records(id.to_index(), 1);
+            }
+            wallets.extend(ids.iter().map(|id| self.get_wallet(*id)));
+        }
+        wallets
+    }
+
+    #[inline]
+    fn get_indexed_record<R: Record>(
+        &self,
+        base: &Table<R>,
+        changes: &ChangeIndex,
+        select_table: impl Fn(&StateDelta) -> &TableDelta<R>,
+        index: u32,
+    ) -> Option<R> {
+        if self.base_height == self.position.height {
+            return base.get_record(index as usize);
+        }
+        // Most records are in the base, and its cache miss then overlaps that of the index.
+        base.prefetch_records(index as usize, 1);
+        let ChangeBound { height, position } = changes.get_change_bound(index);
+        let mut deltas = self.iter_deltas_from(height).map(select_table).peekable();
+        match deltas.peek().and_then(|delta| delta.0.get(position)) {
+            Some((found_index, record)) if *found_index == index => Some(*record),
+            _ => get_record(base, deltas, index),
+        }
     }
 
     /// Returns the trade sequence of `wallet`, or the one that would be opened.
@@ -137,8 +178,12 @@ impl<'a> StateView<'a> {
 
     /// Returns an account.
     pub fn get_account(&self, id: AccountId) -> Option<Account> {
-        let deltas = self.iter_deltas_from(self.shared.changes.accounts.get_last_change_bound(id.0));
-        get_record(&self.shared.base.accounts, deltas.map(|delta| &delta.accounts), id.0)
+        self.get_indexed_record(
+            &self.shared.base.accounts,
+            &self.shared.changes.accounts,
+            |delta| &delta.accounts,
+            id.0,
+        )
     }
 
     /// Returns the accounts of `wallet`, oldest first.
