@@ -19,13 +19,13 @@ const EXPIRY_SLOT = 100_000_000;
 const EXCESSIVE_AMOUNT = 9_999_999_900;
 const [BUY, SELL] = [0, 1];
 const [GTC, FOK] = [0, 3];
-/** The commands send an `approve_change`, because it needs a validator's signature. */
-const TESTED_TAGS = [...Array(37).keys()].filter((tag) => tag !== 20);
+/** The commands send an `approve_change`, because it needs a validator's signature, as `approve_capacity` does. */
+const TESTED_TAGS = [...Array(52).keys()].filter((tag) => ![20, 49].includes(tag));
 
 interface Receipt {
   id: string;
   code: string;
-  events: { type: string; index?: number; code?: string }[];
+  events: { type: string; index?: number; code?: string; holdId?: number; termsHash?: string }[];
 }
 
 interface StatementRow {
@@ -86,17 +86,44 @@ async function openStatusPage(context: TestContext) {
   const nonces = WALLET_NAMES.map(() => 0);
   const sentTags = new Set<number | undefined>();
 
-  /** Waits until the transaction is finalized on the page's validator, and requires `expectedCode`. */
-  async function sendInstruction(wallet: number, instruction: Uint8Array, expectedCode = "applied") {
+  /**
+   * Waits until the transaction is finalized on the page's validator, and requires `expectedCode`. Its payment id is
+   * `idByte`, repeated.
+   */
+  async function sendInstruction(
+    wallet: number,
+    instruction: Uint8Array,
+    expectedCode = "applied",
+    idByte?: number,
+  ) {
     const nonce = nonces[wallet] ?? 0;
     nonces[wallet] = nonce + 1;
     const envelope = [
-      encodeU8(1),
+      encodeU8(idByte === undefined ? 1 : 5),
       encodeU32(wallet),
-      encodeU64(nonce, EXPIRY_SLOT, 100),
+      encodeU64(nonce, idByte === undefined ? EXPIRY_SLOT : Date.now() + 3_600_000, 100),
       encodeU32(3 * wallet),
     ];
-    const body = concatBytes(...envelope, encodeU8(0), encodeWrites(), encodeU8(0), instruction);
+    // The client fields, no sequence, one id at the log's start, and no attachment.
+    const extension =
+      idByte === undefined
+        ? []
+        : [
+            new Uint8Array(7),
+            encodeU8(1),
+            new Uint8Array(28),
+            encodeU8(1),
+            new Uint8Array(20).fill(idByte),
+            encodeU8(0),
+          ];
+    const body = concatBytes(
+      ...envelope,
+      encodeU8(0),
+      encodeWrites(),
+      encodeU8(0),
+      instruction,
+      ...extension,
+    );
     const key = await cluster.readKey(WALLET_NAMES[wallet] ?? "");
     const authorization = await authorizeTransaction(key, computeId(cluster.chainId, body));
     const params = {
@@ -187,7 +214,7 @@ async function openStatusPage(context: TestContext) {
           reference,
         }: StatementRow) => [
           transaction_id,
-          `${counterparty ?? (["mint", "burn"].includes(type) ? "" : MARKET)}`,
+          `${counterparty ?? (["mint", "burn", "reserve_payment_log", "release_payment_log"].includes(type) ? "" : MARKET)}`,
           `${amount?.replace(/^(?!-)/, "+")} ${symbol}`,
           reference,
           "applied",
@@ -427,6 +454,84 @@ test("the status page shows each instruction as its receipt and the statements d
       "100.00 EUR (hold ended)",
     );
     await page.unroute("**/lookup/getHistory*");
+  });
+
+  await context.test("deadlines, payment ids and acceptance", async () => {
+    const deadline = Date.now() + 3_600_000;
+    const formatTime = (time: number) => `${new Date(time).toISOString().slice(0, 19).replace("T", " ")} UTC`;
+    const listParties = (amount: string) => listPartyFields(CAROL_EUR, BOB_EUR, amount);
+    const encodeHold = (tag: number) =>
+      encodeInstruction(
+        tag,
+        encodeLeg(CAROL_EUR, BOB_EUR, 500),
+        encodeU64(deadline),
+        encodeReference("TIMED"),
+      );
+    const encodeKey = (holdId: number) => concatBytes(encodeU32(CAROL_EUR, BOB_EUR), encodeU64(holdId));
+    const formatId = (idByte: number) => `Payment id: ${`0${idByte}`.repeat(20)}`;
+    const openState = `Hold: open until ${formatTime(deadline)}, 5.00 EUR held`;
+    const hold = await checkApplied(
+      CAROL,
+      encodeHold(37),
+      "hold",
+      openState,
+      ...listParties("5.00 EUR (held)"),
+      "Reference: TIMED",
+    );
+    await checkApplied(
+      CAROL,
+      encodeInstruction(38, encodeKey(hold.nonce), encodeU64(100, deadline + 1000)),
+      "hold extension",
+      `Hold: ${hold.nonce}, placed`,
+      ...listParties("1.00 EUR (added to the hold)"),
+      `Hold afterwards: 6.00 EUR held until ${formatTime(deadline + 1000)}`,
+    );
+
+    const reservation = encodeInstruction(45, encodeU32(3 * CAROL, 2), encodeU8(2), encodeU64(1000));
+    await checkApplied(CAROL, reservation, "payment log reservation");
+    const endings = [
+      [42, encodeReference("TIMED"), "hold acceptance", "5.00 EUR", "Reference: TIMED"],
+      [43, new TextEncoder().encode("AC04"), "hold rejection", "5.00 EUR (released)", "Reason: AC04"],
+    ] as const;
+    for (const [idByte, [tag, suffix, type, amount, lastField]] of endings.entries()) {
+      const request = await sendInstruction(CAROL, encodeHold(41), "applied", idByte);
+      const fields = [openState, ...listParties("5.00 EUR (held)"), formatId(idByte), "Reference: TIMED"];
+      await checkFields(request, ["Type: acceptance request", "Result: applied", ...fields]);
+      const { holdId = 0, termsHash = "" } =
+        request.events.find(({ type }) => type === "acceptance_requested") ?? {};
+      const ending = encodeInstruction(tag, encodeKey(holdId), hexToBytes(termsHash), suffix);
+      await checkApplied(BOB, ending, type, `Hold: ${holdId}, placed`, ...listParties(amount), lastField);
+    }
+    for (const [idByte, instruction, type] of [
+      [2, encodeInstruction(47), "payment cancellation"],
+      [3, encodeInstruction(48, encodeU8(1), new Uint8Array(20)), "payment import"],
+    ] as const) {
+      const receipt = await sendInstruction(CAROL, instruction, "applied", idByte);
+      await checkFields(receipt, [`Type: ${type}`, "Result: applied", formatId(idByte)]);
+    }
+    await checkApplied(
+      CAROL,
+      encodeInstruction(46, encodeU32(3 * CAROL, 0), encodeU8(2)),
+      "payment log release",
+    );
+    await checkApplied(BOB, encodeInstruction(44, encodeU8(0)), "acceptance policy change");
+    await checkApplied(OPERATOR, encodeInstruction(50, encodeU32(BOB), encodeU8(0)), "registrar change");
+    await checkApplied(OPERATOR, encodeInstruction(51, encodeU8(0)), "opening restriction");
+    // The second instruction is decoded only if the first one's length is right. The operator has no deposit.
+    const order = encodeInstruction(
+      39,
+      encodeU32(0),
+      encodeQuote(1, BUY, 100, 1),
+      encodeU8(GTC, 0),
+      encodeU64(deadline),
+    );
+    const cancel = encodeInstruction(40, encodeU32(0), encodeU64(deadline));
+    for (const instruction of [order, cancel]) await sendInstruction(OPERATOR, instruction, "no_seat");
+    await runLookup(
+      "transaction",
+      (await sendInstruction(OPERATOR, encodeAtomicBatch(order, cancel), "no_seat")).id,
+    );
+    assert.deepEqual(await readRows("Type"), [["order"], ["scheduled cancellation"]]);
   });
 
   await context.test("markets and atomic batches", async () => {

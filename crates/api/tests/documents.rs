@@ -6,10 +6,12 @@ use mesa_api::encoding::Base64;
 use mesa_api::{ErrorCode, build_openrpc_document};
 use mesa_crypto::SigningKey;
 use mesa_types::batch::Payment;
+use mesa_types::payment_id::{ChainValue, PaymentRecord};
+use mesa_types::temporary_sequence::TemporarySequenceId;
 use mesa_types::{
-    AccountId, AssetId, ChainId, Envelope, Funding, Hash, Instruction, Leg, MarketId, Quote, Reference,
-    SelfTrade, ShortList, Side, SigningDomain, Slot, TimeInForce, TransactionBody, WalletId,
-    build_signed_message,
+    AccountId, AssetId, ChainId, Code, Envelope, Funding, Hash, Identity, Instruction, Leg, LogPosition,
+    MarketId, PaymentId, Quote, Reason, Reference, SelfTrade, ShortList, Side, SigningDomain, Slot,
+    TermsHash, TimeInForce, TransactionBody, WalletId, build_signed_message,
 };
 use serde_json::{Value, json};
 
@@ -262,6 +264,142 @@ fn list_instructions() -> Vec<(Instruction, Value)> {
     ]
 }
 
+/// Like [`list_instructions`] for rules version 7, each with its number of payment ids. The last one is a return.
+fn list_extended_instructions() -> Vec<(Instruction, u8, Value)> {
+    use Instruction::*;
+    let (from, to, market, deadline_ms, hold_id) =
+        (AccountId(4), AccountId(7), MarketId(5), 1_800_000_060_000, (1 << 51) + 9);
+    let (leg, account, terms_hash) = (Leg { from, to, amount: 1250 }, AccountId(3), TermsHash([8; 20]));
+    let (reference, reason) =
+        (Reference::try_from_iter("Café 42".bytes()).unwrap(), Reason::from_bytes(b"AC04").unwrap());
+    let earlier = list_instructions();
+    let find_earlier = |name: &str, id_count| {
+        let (instruction, fields) =
+            earlier.iter().find(|(_, fields)| fields["name"] == name).unwrap().clone();
+        (instruction, id_count, fields)
+    };
+    let quote = Quote { client_order_id: 77, side: Side::Buy, price: 9950, quantity: 10 };
+    vec![
+        find_earlier("transfer", 1),
+        find_earlier("transfer_batch", 2),
+        (
+            PlaceTimedHold { leg, deadline_ms, reference: reference.clone() },
+            1,
+            json!({ "name": "place_timed_hold", "from": 4, "to": 7, "amount": "1250", "deadline_ms": deadline_ms, "reference": "Café 42" }),
+        ),
+        (
+            ExtendTimedHold { from, to, hold_id, added_amount: 5, deadline_ms },
+            0,
+            json!({ "name": "extend_timed_hold", "from": 4, "to": 7, "hold_id": hold_id, "added_amount": "5", "deadline_ms": deadline_ms }),
+        ),
+        (
+            PlaceTimedOrder {
+                market,
+                quote,
+                time_in_force: TimeInForce::PostOnly,
+                self_trade: SelfTrade::CancelTaking,
+                deadline_ms,
+            },
+            0,
+            json!({
+                "name": "place_timed_order", "market": 5, "time_in_force": "post_only", "self_trade": "cancel_taking", "deadline_ms": deadline_ms,
+                "quote": { "client_order_id": "77", "side": "buy", "price": "9950", "quantity": "10" },
+            }),
+        ),
+        (
+            ScheduleTimedCancel { market, deadline_ms },
+            0,
+            json!({ "name": "schedule_timed_cancel", "market": 5, "deadline_ms": deadline_ms }),
+        ),
+        (
+            RequestAcceptance { leg, deadline_ms, reference: reference.clone() },
+            1,
+            json!({ "name": "request_acceptance", "from": 4, "to": 7, "amount": "1250", "deadline_ms": deadline_ms, "reference": "Café 42" }),
+        ),
+        (
+            AcceptHold { from, to, hold_id, terms_hash, reference },
+            0,
+            json!({ "name": "accept_hold", "from": 4, "to": 7, "hold_id": hold_id, "terms_hash": terms_hash, "reference": "Café 42" }),
+        ),
+        (
+            RejectHold { from, to, hold_id, terms_hash, reason },
+            0,
+            json!({ "name": "reject_hold", "from": 4, "to": 7, "hold_id": hold_id, "terms_hash": terms_hash, "reason": reason }),
+        ),
+        (
+            SetAcceptance { requires_acceptance: true },
+            0,
+            json!({ "name": "set_acceptance", "requires_acceptance": true }),
+        ),
+        (
+            ReservePaymentLog { account, page_count: 64, max_step: 64, max_deposit: 128 },
+            0,
+            json!({ "name": "reserve_payment_log", "account": 3, "page_count": 64, "max_step": 64, "max_deposit": "128" }),
+        ),
+        (
+            ReleasePaymentLog { account, page_count: 2, max_step: 62 },
+            0,
+            json!({ "name": "release_payment_log", "account": 3, "page_count": 2, "max_step": 62 }),
+        ),
+        (CancelPayments, 2, json!({ "name": "cancel_payments" })),
+        (
+            ImportPayments { terms_hashes: ShortList::try_from_iter([terms_hash]).unwrap() },
+            1,
+            json!({ "name": "import_payments", "terms_hashes": [terms_hash] }),
+        ),
+        (
+            SetRegistrar { wallet: WalletId(2), is_registrar: true },
+            0,
+            json!({ "name": "set_registrar", "wallet": 2, "is_registrar": true }),
+        ),
+        (
+            RestrictOpening { is_opening_restricted: true },
+            0,
+            json!({ "name": "restrict_opening", "is_opening_restricted": true }),
+        ),
+        find_earlier("transfer", 1),
+    ]
+}
+
+/// Returns transactions of version 5 with their required fee at a `min_fee` of 1, and one step of a payment log.
+fn build_extended_vectors(chain_id: &ChainId, key: &SigningKey) -> (Vec<Value>, Value) {
+    let (deadline_ms, position) =
+        (1_800_000_030_000, LogPosition { index: 9, chain_value: ChainValue([6; 20]) });
+    let (instructions, mut records) = (list_extended_instructions(), Vec::new());
+    let return_index = instructions.len() - 1;
+    let vectors = instructions.into_iter().enumerate().map(|(index, (instruction, id_count, fields))| {
+        let sequence = (id_count > 0).then_some(TemporarySequenceId { number: 12_345, deadline_ms });
+        let envelope = Envelope { wallet: WalletId(1), nonce: index as u64, expiry: Slot(0).into(), fee: 0, fee_account: AccountId(3) };
+        let mut body = TransactionBody::new(envelope, ShortList::default(), instruction);
+        let (original_wallet, original_id, reason) = (WalletId(2), PaymentId([5; 20]), Reason::from_bytes(b"AC04").unwrap());
+        let extension = body.set_deadline(deadline_ms);
+        extension.sequence = sequence;
+        extension.identity = match id_count {
+            0 => Identity::None,
+            _ if index == return_index => Identity::Return { position, original_wallet, original_id, reason },
+            _ => Identity::new(position, (1..=id_count).map(|byte| PaymentId([byte; 20]))).unwrap(),
+        };
+        body.envelope.fee = body.compute_required_fee(7, 1);
+        let (id, bytes) = body.encode_signed(chain_id, |_, id| key.authorize_transaction(id));
+        let (payment_ids, terms_hashes) = (Vec::from_iter(body.get_identity().iter_ids()), body.list_terms_hashes());
+        records.extend((index == 0).then(|| PaymentRecord::new(payment_ids[0], terms_hashes[0], Code::Applied, &id, deadline_ms - 1, 77)));
+        json!({
+            "wallet": 1, "nonce": index, "deadline_ms": deadline_ms, "fee": body.envelope.fee.to_string(), "fee_account": 3, "salt": 0,
+            "sequence": sequence.map(|id| json!({ "number": id.number, "deadline_ms": id.deadline_ms, "name": id.compute_name(&key.get_public_key()) })),
+            "position": (id_count > 0).then(|| json!({ "index": position.index, "chain_value": position.chain_value })),
+            "return": (index == return_index).then(|| json!({ "original_wallet": original_wallet, "original_id": original_id, "reason": reason })),
+            "payment_ids": payment_ids, "terms_hashes": terms_hashes, "instruction": fields,
+            "body": hex::encode(body.encode()), "id": id, "transaction": Base64(bytes.into()),
+        })
+    });
+    let vectors = vectors.collect();
+    let step = json!({
+        "chain_value": position.chain_value, "record": hex::encode(bytemuck::bytes_of(&records[0])),
+        "next_chain_value": position.chain_value.compute_next(&records[0]),
+    });
+    (vectors, step)
+}
+
 #[test]
 fn signing_vectors_match_the_encoder() {
     let chain_id = ChainId(Hash::digest(&[b"mesa test vectors"]).0);
@@ -291,12 +429,15 @@ fn signing_vectors_match_the_encoder() {
     let keys = [1, 2].map(WalletId).map(|wallet| {
         json!({ "wallet": wallet, "seed": hex::encode(derive_key(wallet).get_seed()), "public_key": derive_key(wallet).get_public_key() })
     });
+    let (extended_vectors, payment_log_step) = build_extended_vectors(&chain_id, &derive_key(WalletId(1)));
     let document = json!({
-        "description": "Each body declares the required resources once, in the specification's order, without the implicit ones. \
-                        transaction is base64; other bytes are hexadecimal.",
-        "chain_id": chain_id,
-        "keys": keys,
-        "vectors": vectors.collect::<Vec<_>>(),
-    });
+    "description": "Each body declares the required resources once, in the specification's order, without the implicit ones. \
+                           transaction is base64; other bytes are hexadecimal.",
+           "chain_id": chain_id,
+           "keys": keys,
+           "vectors": vectors.collect::<Vec<_>>(),
+           "version_5_vectors": extended_vectors,
+           "payment_log_step": payment_log_step,
+       });
     assert_document_equals("test-vectors.json", &document);
 }

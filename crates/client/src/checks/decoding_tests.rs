@@ -72,7 +72,45 @@ fn encode_receipt(receipt: &Receipt) -> Vec<u8> {
             EventInfo::MarketStatusSet { market, is_cancel_only } => {
                 append!(21u8, market.0, u8::from(is_cancel_only))
             }
-            _ => panic!("the encoder lacks {event:?}"),
+            EventInfo::TimedHoldPlaced { from, to, hold_id, amount, deadline_ms } => {
+                append!(22u8, from.0, to.0, hold_id, amount, deadline_ms)
+            }
+            EventInfo::TimedHoldChanged { from, to, hold_id, amount, deadline_ms } => {
+                append!(23u8, from.0, to.0, hold_id, amount, deadline_ms)
+            }
+            EventInfo::AcceptanceRequested { from, to, hold_id, terms_hash } => {
+                append!(24u8, from.0, to.0, hold_id);
+                bytes.extend(terms_hash.0)
+            }
+            EventInfo::HoldRejected { from, to, hold_id, reason } => {
+                append!(25u8, from.0, to.0, hold_id);
+                bytes.extend(reason.as_str().bytes())
+            }
+            EventInfo::AcceptanceSet { wallet, requires_acceptance } => {
+                append!(26u8, wallet.0, u8::from(requires_acceptance))
+            }
+            EventInfo::GuardiansChanged { wallet, guardian, is_added } => {
+                append!(27u8, wallet.0, guardian.0, u8::from(is_added))
+            }
+            EventInfo::PaymentRecorded { wallet, index, payment_id, terms_hash, code } => {
+                append!(28u8, wallet.0, index);
+                bytes.extend([payment_id.0, terms_hash.0].concat());
+                append!(code as u16)
+            }
+            EventInfo::PaymentRepeated { wallet, index, height, code } => {
+                append!(29u8, wallet.0, index, height, code as u16)
+            }
+            EventInfo::PaymentLogResized { wallet, page_count, first_index, deposit } => {
+                append!(30u8, wallet.0, page_count, first_index, deposit)
+            }
+            EventInfo::CapacitySet { number } => append!(31u8, number),
+            EventInfo::RegistrarSet { wallet, is_registrar } => {
+                append!(32u8, wallet.0, u8::from(is_registrar))
+            }
+            EventInfo::OpeningRestricted { is_opening_restricted } => {
+                append!(33u8, u8::from(is_opening_restricted))
+            }
+            EventInfo::Unknown => panic!("the event is unknown"),
         }
     }
     bytes
@@ -114,6 +152,7 @@ fn every_receipt_of_the_vectors_encodes_to_its_source() {
         include_str!("../../../../docs/execution-vectors-2.json"),
         include_str!("../../../../docs/execution-vectors-3.json"),
         include_str!("../../../../docs/execution-vectors-5.json"),
+        include_str!("../../../../docs/execution-vectors-7.json"),
     ] {
         let vectors: Value = serde_json::from_str(text).unwrap();
         let blocks = vectors["blocks"].as_array().unwrap();

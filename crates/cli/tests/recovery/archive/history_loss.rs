@@ -1,5 +1,7 @@
 //! Faults and procedures after which a finalized block could be stored nowhere.
 
+mod payment_logs;
+
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
