@@ -70,6 +70,7 @@ impl<'a> Replay<'a> {
                 _ => {}
             }
             height += 1;
+            state.height = height;
             let mut block_records = records_by_height.remove(&height).unwrap_or_default();
             block_records.sort_by_key(|record| (record.entry_index, record.receipt.id));
             let execute_record = |record: &'a TransactionRecord| {

@@ -206,9 +206,10 @@ fn sort_holds(mut holds: Vec<HoldInfo>) -> Vec<HoldInfo> {
 
 /// A lookup by id, nonce or reference finds a transaction exactly if it executed at or below the context.
 pub fn check_transaction_lookups(observations: &Observations, replay: &Replay<'_>, report: &mut CheckReport) {
-    let ids_by_reference: HashMap<_, _> = (observations.transactions.iter())
-        .map(|(id, signed)| (signed.body.instruction.get_reference(), *id))
-        .collect();
+    let mut ids_by_reference = HashMap::<_, Vec<_>>::new();
+    for (id, signed) in &observations.transactions {
+        ids_by_reference.entry(signed.body.instruction.get_reference()).or_default().push(*id);
+    }
     for (call, state) in iter_reads(observations, replay) {
         let is_executed = |id: &TransactionId| {
             replay.find_record(id).is_some_and(|record| record.height <= call.context.height)
@@ -233,8 +234,12 @@ pub fn check_transaction_lookups(observations: &Observations, replay: &Replay<'_
             }
             Answer::FindTransactions(method, page) => {
                 let actual: Vec<_> = page.items.iter().map(|record| record.receipt.id).collect();
-                let expected = ids_by_reference.get(method.reference.as_bytes()).copied().filter(is_executed);
-                report.require_equal(call.source, "transactions", &actual.as_slice(), &expected.as_slice());
+                let ids = ids_by_reference.get(method.reference.as_bytes()).into_iter().flatten();
+                let mut expected = Vec::from_iter(ids.copied().filter(is_executed));
+                let find_position =
+                    |id: &_| replay.find_record(id).map(|record| (record.height, record.entry_index));
+                expected.sort_by_key(|id| std::cmp::Reverse(find_position(id)));
+                report.require_equal(call.source, "transactions", &actual, &expected);
             }
             Answer::GetTransactionStatuses(method, statuses) => {
                 for (key, status) in method.transactions.iter().zip(statuses.iter()) {

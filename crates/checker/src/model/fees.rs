@@ -12,7 +12,11 @@ const AUTHORIZATION_BYTES: usize = 96;
 pub fn count_fee_units(body: &TransactionBody) -> u64 {
     let cosigner_count = body.cosigners.len();
     let length = body.encode().len() + AUTHORIZATION_BYTES * (1 + cosigner_count);
-    let surcharge = if matches!(body.instruction, Instruction::FreezeWallet { .. }) { 50 } else { 0 };
+    let surcharge = match body.instruction {
+        Instruction::FreezeWallet { .. } => 50,
+        Instruction::ReservePaymentLog { max_step, .. } => usize::from(max_step / 4),
+        _ => 0,
+    };
     (1 + length / 1_024 + cosigner_count / 4 + surcharge) as u64
 }
 

@@ -1,10 +1,12 @@
 //! A serial model of the clients' wallets, accounts, holds and market, written from `docs/specification.md`.
-//! It omits the rules that the workload cannot reach, such as table limits and evictions.
+//! It omits the rules that the workload cannot reach, such as table limits, evictions, deadlines in block
+//! time, temporary sequences and acceptance.
 
 mod authority;
 mod fees;
 mod market;
 mod orders;
+mod payment_ids;
 mod payments;
 mod quotes;
 #[cfg(test)]
@@ -43,6 +45,17 @@ fn require_condition(condition: bool, code: Code) -> Result<(), Code> {
     if condition { Ok(()) } else { Err(code) }
 }
 
+fn check_declarations(body: &TransactionBody) -> Result<(), Code> {
+    let mut is_declared = true;
+    body.instruction.visit_required_resources(|resource, access| {
+        is_declared &= resource == Resource::Account(body.envelope.fee_account)
+            || resource == Resource::Wallet(body.envelope.wallet)
+            || body.writes.contains(&resource)
+            || access == Access::Read && body.reads.contains(&resource);
+    });
+    require_condition(is_declared, Code::UndeclaredResource)
+}
+
 /// The clients' part of the state.
 #[derive(Clone)]
 pub struct State {
@@ -63,6 +76,9 @@ pub struct State {
     pub book: OrderBook,
     /// The rules version of the block that runs next.
     pub rules_version: u8,
+    /// The height of that block.
+    pub height: u64,
+    payment_logs: BTreeMap<WalletId, payment_ids::PaymentLog>,
     market: MarketInfo,
     min_fee: u64,
     freezing_issuer: Option<WalletId>,
@@ -90,6 +106,8 @@ impl State {
             holds: Vec::new(),
             book,
             rules_version: 1,
+            height: 0,
+            payment_logs: BTreeMap::new(),
             market,
             min_fee: header.genesis.min_fee,
             freezing_issuer: header.freezing_issuer,
@@ -117,8 +135,11 @@ impl State {
         self.transaction_id = id;
         let fee_result = self.check_approvals(body).and_then(|()| self.charge_fee(body));
         let result = fee_result.map_err(Failure::from).and_then(|()| {
-            let prior_state = self.clone();
-            self.run_instruction(body, slot).inspect_err(|_| *self = prior_state)
+            check_declarations(body)?;
+            self.run_with_ids(body, |state| {
+                let prior_state = state.clone();
+                state.run_instruction(body, slot).inspect_err(|_| *state = prior_state)
+            })
         });
         let (code, index) =
             result.map_or_else(|Failure(code, index)| (code, index), |index| (Code::Applied, index));
@@ -154,14 +175,6 @@ impl State {
 
     /// Returns the `index` of the applied receipt.
     fn run_instruction(&mut self, body: &TransactionBody, slot: Slot) -> Result<u16, Failure> {
-        let mut is_declared = true;
-        body.instruction.visit_required_resources(|resource, access| {
-            is_declared &= resource == Resource::Account(body.envelope.fee_account)
-                || resource == Resource::Wallet(body.envelope.wallet)
-                || body.writes.contains(&resource)
-                || access == Access::Read && body.reads.contains(&resource);
-        });
-        require_condition(is_declared, Code::UndeclaredResource)?;
         let sender = body.envelope.wallet;
         if let Some(order) = NewOrder::from_instruction(&body.instruction) {
             self.place_order(sender, order, slot)?;
@@ -217,6 +230,9 @@ impl State {
             }
             Instruction::FreezeSeat { asset, wallet, is_frozen, .. } => {
                 self.freeze_seat(body, wallet, asset, is_frozen)?
+            }
+            Instruction::ReservePaymentLog { account, page_count, max_step, .. } => {
+                self.reserve_log(sender, account, page_count, max_step)?
             }
             // The workload sends no other instruction with an effect.
             _ => {}

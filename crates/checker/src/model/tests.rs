@@ -37,6 +37,8 @@ fn create_state(rules_version: u8, is_expiring: bool) -> State {
         holds: Vec::new(),
         book: OrderBook::default(),
         rules_version,
+        height: 0,
+        payment_logs: BTreeMap::new(),
         market: serde_json::from_value(market).unwrap(),
         min_fee: 1,
         freezing_issuer: None,

@@ -1,6 +1,7 @@
 //! One wallet's client. Each round submits transactions in an unusual way, and then drives them to a final status.
 
 pub mod guardians;
+mod payment_ids;
 mod trade_keys;
 
 use std::time::Duration;
@@ -34,6 +35,7 @@ pub struct Writer<'a> {
     rng: StdRng,
     next_nonce: u64,
     next_trade_nonce: u64,
+    payment_round_count: u8,
     /// The lowest balance in a `fee` event. Nothing credits the fee account, so it is the current one between rounds.
     fee_balance: u64,
 }
@@ -49,6 +51,7 @@ impl<'a> Writer<'a> {
             rng,
             next_nonce: 0,
             next_trade_nonce: FIRST_TRADE_NONCE,
+            payment_round_count: 0,
             fee_balance,
         }
     }
@@ -63,6 +66,12 @@ impl<'a> Writer<'a> {
             }
             if self.session.rules_version.get_version() >= 5 && self.rng.random_ratio(1, 15) {
                 self.run_trade_key_round().await;
+            }
+            if self.session.rules_version.get_version() >= 7
+                && self.payment_round_count < payment_ids::MAX_ROUND_COUNT
+                && self.rng.random_ratio(1, 8)
+            {
+                self.run_payment_id_round().await;
             }
             let transactions = match self.rng.random_range(0..100) {
                 0..2 => self.sign_unpaid_exit().await,
