@@ -130,6 +130,8 @@ fn a_consumed_nonce_is_never_consumed_again() {
     let mut random = StdRng::seed_from_u64(3);
     let mut pair = ExecutorPair::new(Chain::new(profile.wallet_count, |_| {}), profile.signing);
     let mut consumed_ids = std::collections::HashSet::new();
+    // A temporary sequence's record outlasts the last block that uses it, but not its deadline.
+    let mut temporary_nonces = std::collections::HashMap::new();
     for _ in 0..40 {
         let entries = Generator::new(&mut random, profile, &pair.chain).generate_entries(200);
         let parent = pair.chain.clone();
@@ -149,6 +151,9 @@ fn a_consumed_nonce_is_never_consumed_again() {
                     receipt.get_code()
                 );
             }
+            let records = pair.chain.tables.temporary_sequences.iter();
+            temporary_nonces
+                .extend(records.filter_map(|record| Some((record.get_sequence()?, record.get_nonce()))));
             if repeat_count == 1 {
                 pair.restart_executors();
             }
@@ -157,6 +162,7 @@ fn a_consumed_nonce_is_never_consumed_again() {
     let nonce_total: u64 = pair.chain.tables.wallets.iter().map(|wallet| wallet.nonce).sum();
     let trade_total: u64 =
         pair.chain.tables.trade_sequences.iter().map(|sequence| sequence.nonce - FIRST_TRADE_NONCE).sum();
-    assert_eq!(nonce_total + trade_total, consumed_ids.len() as u64);
-    assert!(nonce_total > 1_000 && trade_total > 100);
+    let temporary_total: u64 = temporary_nonces.values().sum();
+    assert_eq!(nonce_total + trade_total + temporary_total, consumed_ids.len() as u64);
+    assert!(nonce_total > 1_000 && trade_total > 100 && temporary_total > 100);
 }
