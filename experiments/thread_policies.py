@@ -28,7 +28,9 @@ SCHED_ATTR = struct.Struct("IIQiIQQQ")
 LIBC = ctypes.CDLL(None, use_errno=True)
 SERIAL_THREADS = ("executor", "auditor")
 SIGNATURE_THREADS = ("worker", "guard-verify")
-VARIANTS = ["default", "preempt", "idle", "pin", "pin+preempt", "pin+idle+preempt", "short", "split+preempt"]
+VARIANTS = ["default", "preempt", "noyield", "noyield+preempt", "noyield+idle", "noyield+pin+preempt", "short", "idle"]
+# See yield_switch.c.
+YIELD_SWITCH_PATH = Path("/dev/shm/mesa-yield-switch")
 STAGES = ["primary_verify", "auditor_verify", "primary_run", "primary_hash", "auditor_execute", "compare", "total"]
 
 
@@ -117,6 +119,12 @@ def read_counters(process_id: int, metrics_url: str) -> dict[str, float]:
     return counters
 
 
+def set_yield_switch(is_disabled: bool) -> None:
+    if YIELD_SWITCH_PATH.exists():
+        with YIELD_SWITCH_PATH.open("r+b") as file:
+            file.write(bytes([is_disabled]))
+
+
 def switch_policies(arguments: argparse.Namespace) -> None:
     process_id, interval_s, variants = arguments.pid, arguments.interval, arguments.variants.split(",")
     threads = [thread for thread in list_threads(process_id) if thread[1].startswith((*SERIAL_THREADS, *SIGNATURE_THREADS, "storage-history"))]
@@ -126,6 +134,7 @@ def switch_policies(arguments: argparse.Namespace) -> None:
             variant = random.Random(step // len(variants)).sample(variants, len(variants))[step % len(variants)]
             start_time, indexes = arguments.start_at + step * interval_s, collections.Counter[str]()
             time.sleep(max(0, start_time - time.time()))
+            set_yield_switch("noyield" in variant)
             for thread_id, name in threads:
                 write_policy(thread_id, derive_policy(variant, name, indexes[name], originals[thread_id]))
                 indexes[name] += 1
@@ -141,6 +150,7 @@ def switch_policies(arguments: argparse.Namespace) -> None:
             seconds = list(range(step * interval_s + 1, (step + 1) * interval_s))
             print(json.dumps({"variant": variant, "seconds": seconds, "rates": rates}), flush=True)
     finally:
+        set_yield_switch(False)
         for thread_id, policy in originals.items():
             write_policy(thread_id, policy)
 
