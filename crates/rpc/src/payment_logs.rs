@@ -10,10 +10,10 @@ use mesa_api::{
     Commitment, Context, ErrorCode, LimitsInfo, PaymentLogInfo, PaymentRecords, PositionInfo, Response,
     RpcError,
 };
-use mesa_served_check::Reference;
-use mesa_storage::{PageRequest, StateView, TransactionRecord};
-use mesa_types::WalletId;
+use mesa_served_check::{Execution, Reference};
+use mesa_storage::{PageRequest, ReceiptGroup, ReceiptLocation, StateView, TransactionRecord};
 use mesa_types::payment_id::{ChainValue, PaymentRecord};
+use mesa_types::{Event, WalletId};
 
 use crate::backend::{
     Backend, RpcResult, build_not_found_error, check_limit, retry_outdated, to_context, to_level,
@@ -180,6 +180,37 @@ impl Backend {
         Ok(transactions)
     }
 
+    /// Returns the records that `transaction` has appended to the log of `wallet`. After a batch, it adds those of the
+    /// following receipts in its group, because a search for each would read the whole group again.
+    fn read_appended_records(
+        &self,
+        wallet: WalletId,
+        transaction: &TransactionRecord,
+    ) -> RpcResult<Vec<(u64, PaymentRecord)>> {
+        let (execution, location) = (build_execution(transaction), transaction.get_location());
+        let audit_receipt = |index, receipt| {
+            self.run_receipt_check(ReceiptLocation { index, ..location }, |verified| {
+                let execution = Execution { entry_index: index, receipt, ..execution };
+                self.reference.audit_payment_records(
+                    wallet,
+                    execution,
+                    transaction.block.timestamp_ms,
+                    verified,
+                )
+            })
+        };
+        let mut records = audit_receipt(location.index, execution.receipt)?;
+        let group = (records.len() > 1)
+            .then(|| self.store.read_group_receipts(location))
+            .flatten()
+            .unwrap_or_default();
+        let following_receipts = group.iter().skip(location.index as usize % ReceiptGroup::RECEIPT_COUNT + 1);
+        for (index, receipt) in (location.index + 1..).zip(following_receipts) {
+            records.extend(audit_receipt(index, receipt)?);
+        }
+        Ok(records)
+    }
+
     /// Reads up to `limit` consecutive records from `first_index` on, as far as the blocks in `heights` have appended them.
     pub fn read_stored_payment_records(
         &self,
@@ -195,11 +226,14 @@ impl Backend {
                 self.list_log_transactions(wallet, first_index + known_count as u64, heights.clone())?;
             self.prefetch_receipts(transactions.iter().map(TransactionRecord::get_location));
             for transaction in &transactions {
-                let appended = self.run_receipt_check(transaction.get_location(), |verified| {
-                    let (execution, time_ms) = (build_execution(transaction), transaction.block.timestamp_ms);
-                    self.reference.audit_payment_records(wallet, execution, time_ms, verified)
-                })?;
-                for (index, record) in appended {
+                // An earlier transaction's group may have included this one.
+                let next_index = first_index + records.len() as u64;
+                let has_next_record =
+                    |event| matches!(event, Event::PaymentRecorded { index, .. } if index == next_index);
+                if !transaction.get_receipt().iter_events().any(has_next_record) {
+                    continue;
+                }
+                for (index, record) in self.read_appended_records(wallet, transaction)? {
                     records.extend(
                         (index == first_index + records.len() as u64 && records.len() < limit)
                             .then_some(record),

@@ -344,6 +344,33 @@ async fn records_from_the_history_and_the_state_hash_to_the_end_of_the_log() {
 }
 
 #[tokio::test]
+async fn records_of_one_block_omit_those_of_other_wallets() {
+    let ledger = Ledger::start(StoreConfig::default()).await;
+    [OWNER, PAYEE]
+        .into_iter()
+        .for_each(|wallet| ledger.run_instruction(wallet, build_reservation(wallet, 50)));
+    // The two logs have the same indexes, and their transactions alternate across several groups of receipts.
+    let sign_cancellation = |position: u64| {
+        let (wallet, first_number) =
+            ([OWNER, PAYEE][position as usize % 2], position / 2 * 20 + position % 2 * 1000);
+        let identity = Identity::new(LogPosition::default(), (first_number..first_number + 20).map(build_id));
+        ledger.sign_transaction(wallet, Instruction::CancelPayments, identity.unwrap())
+    };
+    ledger.fixture.chain.confirm_block(&Vec::from_iter((0..70).map(sign_cancellation)));
+    ledger.run_instruction(
+        OWNER,
+        Instruction::ReleasePaymentLog { account: AccountId(2 * OWNER), page_count: 0, max_step: 255 },
+    );
+    for _ in ["in memory", "stored"] {
+        for limit in [33, 16_384] {
+            assert_eq!(ledger.hash_log(limit).await.unwrap(), Vec::from_iter((0..700).map(build_id)));
+        }
+        ledger.fixture.confirm_empty_blocks(20);
+        ledger.fixture.chain.store.flush().unwrap();
+    }
+}
+
+#[tokio::test]
 async fn pruned_node_gives_a_position_only_while_it_has_every_record() {
     let ledger = Ledger::start(build_pruning_config()).await;
     ledger.run_instruction(OWNER, build_reservation(OWNER, 40));
