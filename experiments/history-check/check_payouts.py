@@ -64,7 +64,7 @@ def run_payout(path, state_directory, *arguments, timeout=90):
     command = [BINARY, "payout", path, "--key", "alice", "--allow-wallet-ids", "--rpc", ",".join(ADDRESSES)]
     command += ["--state-dir", state_directory, "--commitment", "finalized", *arguments]
     total = sum(float(line.split(",")[1]) for line in Path(path).read_text().splitlines()[1:])
-    command += ["--expect-total", f"{total:.2f}"]
+    command += ["--expect-total", f"{total:.2f}", "--id", path]
     try:
         result = subprocess.run(command, capture_output=True, text=True, timeout=timeout, check=False)
     except subprocess.TimeoutExpired:
@@ -75,24 +75,23 @@ def run_payout(path, state_directory, *arguments, timeout=90):
 
 
 def check_payout(number):
-    # Amounts are unique, so that no row matches a payment of an earlier list.
     rows = [(generator.choice([2, 3]), number * ROW_COUNT + row + 1) for row in range(ROW_COUNT)]
-    lines = [f"{wallet},{cents / 100:.2f},USD,invoice-{cents}\n" for wallet, cents in rows]
-    Path(path := f"list-{number}.csv").write_text("wallet,amount,asset,reference\n" + "".join(lines))
+    lines = [f"{wallet},{cents / 100:.2f},USD,invoice-{cents},{cents}\n" for wallet, cents in rows]
+    Path(path := f"list-{number}.csv").write_text("wallet,amount,asset,reference,payment_id\n" + "".join(lines))
     expected_balances = [
         balance + sum(cents for payee, cents in rows if payee == wallet)
         for wallet, balance in zip(USD_ACCOUNTS, read_balances(), strict=True)
     ]
     for _ in range(generator.randint(1, 2)):
         run_payout(path, "state", timeout=generator.uniform(0.1, 1.5))
-    assert any(run_payout(path, "state")[0] == 0 for _ in range(10)), f"{path} is incomplete"
+    assert any(run_payout(path, "state")[0] in (0, 3) for _ in range(10)), f"{path} is incomplete"
     assert (balances := read_balances()) == expected_balances, (path, balances, expected_balances)
-    # Only the history search can stop these two commands from paying again.
+    # Only the ledger can stop these two commands from paying again.
     shutil.copy(path, copy_path := f"copy-{number}.csv")
     status, output = run_payout(copy_path, f"state-{number}-a")
     assert status != 0, f"{copy_path} was accepted"
-    counts["copies refused for a match"] += "--skip-paid" in output
-    counts["copies skipped"] += run_payout(copy_path, f"state-{number}-b", "--skip-paid")[0] == 0
+    counts["copies refused"] += "--pay-again" in output
+    counts["copies skipped"] += run_payout(copy_path, f"state-{number}-b", "--pay-again")[0] == 3
     assert (balances := read_balances()) == expected_balances, (copy_path, balances, expected_balances)
     counts["rows"] += ROW_COUNT
 

@@ -1,4 +1,4 @@
-"""A worker that pays bob from alice's wallet. `crates/queue/examples/queue_worker.rs` is the same in Rust.
+"""A worker that pays bob from alice's wallet.
 
 Usage: queue_worker.py {create,open,resume=PAID_ID} STORE KEY_FILE RPC_ADDRESS[,...] [OLD_ARCHIVE]
 

@@ -130,7 +130,8 @@ class Case:
         finally:
             with contextlib.suppress(ProcessLookupError):
                 process.kill()
-        assert not process.returncode, errors.decode()
+        # A payout that has sent its row twice finds it paid.
+        assert process.returncode in (0, 3), errors.decode()
 
 
 async def run_transfer(case: Case) -> None:
@@ -142,10 +143,8 @@ async def run_capture(case: Case) -> None:
 
 
 async def run_payout(case: Case) -> None:
-    """The first row is paid already."""
-    rows = [f"{case.get_address(1)},{terms}\n" for terms in ("1.00,EARLIER", "0.07,NEW")]
-    (case.directory / "rows.csv").write_text("wallet,amount,reference\n" + "".join(rows))
-    await case.run_command(0, "payout rows.csv --asset EUR --skip-paid --expect-total 1.07")
+    (case.directory / "rows.csv").write_text(f"wallet,amount,reference\n{case.get_address(1)},0.07,NEW\n")
+    await case.run_command(0, "payout rows.csv --id may --asset EUR --expect-total 0.07")
 
 
 async def run_python(case: Case) -> None:

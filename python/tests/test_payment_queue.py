@@ -6,16 +6,14 @@ import os
 import re
 import secrets
 import subprocess
-import sys
 from collections.abc import Sequence
 from dataclasses import replace
-from importlib import resources
 from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
 import pytest
-from conftest import REPOSITORY, Cluster, reserve_ports
+from conftest import Cluster, reserve_ports
 from msgspec import structs
 from test_signers import SlowSigner
 from test_successors import run_node, write_successor
@@ -47,23 +45,6 @@ async def store(alice: Wallet, location: str) -> str:
 
 async def read_paid_amount(client: Client) -> int:
     return (await client.get_verified_balance(BOB_EUR)).value.balance - INITIAL_BALANCE
-
-
-def test_statements_equal_those_of_the_rust_crate() -> None:
-    actual = (resources.files("mesa_client.payment_queue") / "queue.sql").read_text()
-    assert actual == (REPOSITORY / "crates/queue/src/queue.sql").read_text()
-
-
-def test_example_of_the_manual_pays_once(cluster: Cluster) -> None:
-    manual = (
-        (REPOSITORY / "docs/payment-queue.md").read_text().replace("127.0.0.1:8900", cluster.addresses[0])
-    )
-    creation, payment = re.findall(r"```python\n(.*?)```", manual, re.DOTALL)
-    _, first, second = (
-        subprocess.check_output([sys.executable, "-c", script], cwd=cluster.directory.parent)
-        for script in (creation, payment, payment)
-    )
-    assert first == second and first.startswith(b"applied")
 
 
 async def test_workers_share_the_first_outcome_of_each_id(alice: Wallet, bob: Wallet, store: str) -> None:

@@ -156,7 +156,7 @@ async def test_rust_programs_pay_once_across_the_pruning_of_a_payment(
     cluster: Cluster, tmp_path: Path
 ) -> None:
     """The queue's first worker outlives its token, and the second has a pruned payment of another payer."""
-    launcher, store = Launcher(PROGRAMS["rust"], cluster, cluster.addresses), str(tmp_path / "payments.db")
+    launcher, store = Launcher(PROGRAMS["python"], cluster, cluster.addresses), str(tmp_path / "payments.db")
     async with launcher.run_worker("create", store) as worker:
         first = await worker.submit_payment("INV-1")
         await asyncio.sleep(TOKEN_LIFETIME_SECONDS + 1)

@@ -6,8 +6,6 @@ For each fault, one worker pays, and a second one must stop after a restore of t
 import asyncio
 import contextlib
 import copy
-import json
-import os
 import shutil
 from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
@@ -32,7 +30,7 @@ from test_altered_replies import (
 )
 from test_faults import TEST_TIMEOUT_SECONDS
 from test_queue_restores import STOP_MESSAGE
-from test_queue_scenarios import RUST_WORKER, execute_sql
+from test_queue_scenarios import execute_sql
 
 from mesa_client import Client, ClientOptions, SigningKey, Wallet, instructions
 from mesa_client.payment_queue import PaymentQueue
@@ -68,26 +66,6 @@ async def run_python_worker(case: Case, store: Path) -> list[str]:
     return [str(result) if isinstance(result, BaseException) else result.code for result in results]
 
 
-async def run_rust_worker(case: Case, store: Path) -> list[str]:
-    SigningKey(SEED, case.wallets[0]).write_file(key_path := store.with_suffix(".json"))
-    process = await asyncio.create_subprocess_exec(
-        RUST_WORKER,
-        *("open", store, key_path, ",".join(case.addresses)),
-        stdin=asyncio.subprocess.PIPE,
-        stdout=asyncio.subprocess.PIPE,
-        env=os.environ | {"MESA_TEST_PARTIES": json.dumps([case.cluster.chain_id, *case.accounts])},
-    )
-    try:
-        output, _ = await process.communicate(
-            json.dumps([(*item, False) for item in AMOUNTS.items()]).encode()
-        )
-    finally:
-        with contextlib.suppress(ProcessLookupError):
-            process.kill()
-    assert output.startswith(b"ready\n"), output
-    return [result[0] for result in json.loads(output.splitlines()[1])]
-
-
 @pytest.fixture(scope="module")
 def validators(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     with run_cluster(tmp_path_factory.mktemp("cluster") / "mesa-data", 4) as cluster:
@@ -120,7 +98,7 @@ async def run_case(
     assert all(STOP_MESSAGE in error for error in errors), errors
 
 
-@pytest.mark.parametrize("run_worker", [run_python_worker, run_rust_worker])
+@pytest.mark.parametrize("run_worker", [run_python_worker])
 async def test_queue_pays_once_after_each_fault(
     validators: Cluster, tmp_path: Path, run_worker: RunWorker
 ) -> None:

@@ -1,4 +1,4 @@
-"""A queue's store loses commits. Each scenario runs with the workers of both languages."""
+"""A queue's store loses commits."""
 
 import asyncio
 import contextlib
@@ -96,7 +96,7 @@ def restore_backup(store: str) -> None:
 async def test_restored_store_stops_until_it_is_resumed(
     launcher: Launcher, alice: Wallet, location: str
 ) -> None:
-    """The other language restores. Other payers' transactions surround the forgotten one."""
+    """Another worker restores. Other payers' transactions surround the forgotten one."""
     first = await launcher.pay_once("create", location)
     write_backup(location)
     await alice._refresh_nonce()
@@ -108,7 +108,7 @@ async def test_restored_store_stops_until_it_is_resumed(
     query = "SELECT transaction_id FROM mesa_transactions WHERE codes IS NOT NULL ORDER BY revision"
     forgotten_id = execute_sql(location, query)[1]
     restore_backup(location)
-    [other_program] = [item for item in PROGRAMS.values() if item != launcher.program]
+    other_program = PROGRAMS["python"]
     other = replace(launcher, program=other_program)
     async with other.run_worker("open", location) as worker:
         for result in await worker.submit_payments({"INV-2": 1, "INV-3": 1}):

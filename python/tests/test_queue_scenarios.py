@@ -1,4 +1,4 @@
-"""Runs the same scenarios with the Python and the Rust worker of the payment queue, each in its own process.
+"""Runs the same scenarios with the workers of the payment queue, each in its own process.
 
 The store is SQLite, unless `.ci/with-postgres` has started a server.
 """
@@ -25,10 +25,8 @@ from mesa_client import Client, SignedTransaction, Wallet, instructions, is_appl
 
 __all__ = ["location"]
 
-RUST_WORKER = os.environ.get("MESA_QUEUE_WORKER", str(REPOSITORY / "target/debug/examples/queue_worker"))
 PROGRAMS = {
     "python": [sys.executable, str(Path(__file__).with_name("queue_worker.py"))],
-    "rust": [RUST_WORKER],
 }
 USES_POSTGRES = "MESA_TEST_POSTGRES_URL" in os.environ
 TIMEOUT_SECONDS = 150

@@ -129,8 +129,6 @@ async def test_reported_rules_version_changes_no_instruction(tmp_path: Path, acc
             await open_trader(client, alice)
             proxy.alterations["getStatus"] = lambda status: status.update(rulesVersion=5)
             assert (await alice.prepare_revocation())[0] is alice
-            (tmp_path / "rows.csv").write_text("wallet,amount,reference\n2,1,a\n2,20,b\n2,300,c\n")
-            await run_through_proxy("payout rows.csv --key carol --asset EUR --expect-total 321")
 
             await activate_version(5, cluster, alice)
             proxy.alterations["getStatus"] = lambda status: status.update(rulesVersion=2)

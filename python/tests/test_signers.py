@@ -168,9 +168,9 @@ async def test_programs_and_commands_sign_in_an_hsm(
     run_mesa(f"transfer --key carol --to hsm.json --amount 1 --cosigner {address} --draft draft.json")
     run_mesa(f"draft sign draft.json --key hsm.json --yes {option}")
     run_mesa("draft submit draft.json")
-    rows = "".join(f"2,0.01,EUR,INV-{index}\n" for index in range(100))
-    (tmp_path / "list.csv").write_text(f"wallet,amount,asset,reference\n{rows}")
-    payout = f"payout list.csv --key hsm.json --expect-total 1 --output json {option}"
+    rows = "".join(f"2,0.01,EUR,INV-{index},{index}\n" for index in range(100))
+    (tmp_path / "list.csv").write_text(f"wallet,amount,asset,reference,payment_id\n{rows}")
+    payout = f"payout list.csv --id may --key hsm.json --expect-total 1 --output json {option}"
     assert json.loads(run_mesa(payout))["paid"] == 100
 
     wallet = await Wallet.open(client, signer)

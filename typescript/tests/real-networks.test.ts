@@ -61,7 +61,8 @@ test("a download may take longer than the request timeout", async (context) => {
   const { id: account, cursor } = await getAccount(bob, EUR);
   const rows = Array.from({ length: 500 }, (_, index) => `P${index},${bob.address},1.${index % 10},EUR\n`);
   await writeFile(join(cluster.directory, "rows.csv"), `payment_id,wallet,amount,asset\n${rows.join("")}`);
-  await cluster.runCommand("payout", "rows.csv", "--key=alice", "--state-dir=state", "--expect-total=725");
+  const options = ["--id=may", "--key=alice", "--state-dir=state", "--expect-total=725"];
+  await cluster.runCommand("payout", "rows.csv", ...options);
   link.bytesPerSecond = 20_000;
   const countUpdates = async () => {
     let recordCount = 0;

@@ -2,6 +2,7 @@
 
 mod allocator;
 mod commands;
+mod migration;
 mod network_arguments;
 mod output;
 mod payout;
@@ -14,6 +15,7 @@ use std::sync::LazyLock;
 use clap::Parser;
 use mesa_gateway::Role;
 
+use crate::commands::payout::NothingPaid;
 use crate::output::OutputFormat;
 
 const UNOPTIMIZED_NOTICE: &str =
@@ -101,6 +103,10 @@ enum Command {
     Draft(commands::draft::Arguments),
     /// Pay the rows of a CSV file, each at most once.
     Payout(commands::payout::Arguments),
+    /// Look up or cancel a payment id, or size the wallet's log of ids.
+    Payment(commands::payment::Arguments),
+    /// Record what the queues and payouts of release 0.5.0 or earlier have paid.
+    Migrate(commands::migrate::Arguments),
     /// Show the latest changes of a balance.
     History(commands::history::Arguments),
     /// Export a reconciled account statement as CSV.
@@ -165,6 +171,8 @@ fn run_command(command: Command, output: OutputFormat) -> anyhow::Result<()> {
         Command::Settle(arguments) => commands::settle::run_command(arguments, output),
         Command::Draft(arguments) => commands::draft::run_command(arguments, output),
         Command::Payout(arguments) => commands::payout::run_command(arguments, output),
+        Command::Payment(arguments) => commands::payment::run_command(arguments, output),
+        Command::Migrate(arguments) => commands::migrate::run_command(arguments, output),
         Command::History(arguments) => commands::history::run_command(arguments, output),
         Command::Statement(arguments) => commands::statement::run_command(arguments, output),
         Command::Export(arguments) => commands::export::run_command(arguments, output),
@@ -191,6 +199,10 @@ fn main() -> ExitCode {
         .and_then(|()| run_command(command, output))
     {
         Ok(()) => ExitCode::SUCCESS,
+        Err(error) if error.is::<NothingPaid>() => {
+            output::print_diagnostic(error);
+            ExitCode::from(NothingPaid::EXIT_STATUS)
+        }
         Err(error) => {
             output::print_diagnostic(format_args!(
                 "error: {error:#}{}",

@@ -22,7 +22,6 @@ use crate::checks::{check_response, require};
 use crate::failover::{Endpoints, compute_deadline, select_error};
 use crate::item_limit::ItemLimit;
 use crate::predecessor::OldArchives;
-use crate::response_signers::ResponseSigners;
 use crate::routing::DEFAULT_HEDGE_DELAY;
 use crate::subscription::sockets::SocketPool;
 use crate::validator_sets::KnownSets;
@@ -63,10 +62,10 @@ pub struct ClientOptions {
     /// A client that submits regularly uses the nearest healthy validator, and also another one once a probe's reply is
     /// at least this late. With `None`, it measures nothing and keeps the order of the list.
     pub hedge_delay: Option<Duration>,
-    /// Whether every transaction has version 3 or 4, whose salt and nonce reservation are fields. It is off because
-    /// clients from before rules version 5 cannot decode those: they cannot capture such a hold, show no counterparty,
-    /// and miss a reservation. Turn it on once the network runs that version and every reader is upgraded
-    /// (`journal/rules-version-5.md`). A transaction that needs that version anyway always has the fields.
+    /// Whether every transaction has version 3 or 4, whose salt is a field. It is off because
+    /// clients from before rules version 5 cannot decode those: they cannot capture such a hold, and show no
+    /// counterparty. Turn it on once the network runs that version and every reader is upgraded
+    /// (`journal/rules-version-5.md`). A transaction that needs that version anyway always has the field.
     pub uses_transaction_version_3: bool,
 }
 
@@ -106,8 +105,6 @@ struct Shared {
     sets: KnownSets,
     old_archives: OldArchives,
     confirming_client: std::sync::OnceLock<Client>,
-    /// Present in a client of [`Client::connect_node`].
-    response_signers: std::sync::OnceLock<Arc<ResponseSigners>>,
     endpoints: Arc<Endpoints>,
     item_limit: ItemLimit,
     subscription_sockets: SocketPool,
@@ -158,7 +155,6 @@ impl Client {
             sets,
             old_archives,
             confirming_client: Default::default(),
-            response_signers: Default::default(),
             endpoints: endpoints.into(),
             item_limit: ItemLimit::new(options.request_timeout),
             subscription_sockets,
@@ -195,18 +191,13 @@ impl Client {
     }
 
     /// Returns a client of the node at `address` alone, with this client's chain, keys and other options. This client's
-    /// nodes confirm each answer whose proof that node withholds. It asks for signed responses, for [`Self::identify_node`].
+    /// nodes confirm each answer whose proof that node withholds.
     pub async fn connect_node(&self, address: &str, retry_timeout: Duration) -> Result<Self, ClientError> {
         let (options, keyring) =
             (ClientOptions { retry_timeout, ..self.0.options }, self.0.endpoints.keyring.clone());
         let client = Self::connect_to_chain(&[address], options, Some(self.0.chain), keyring).await?;
         client.0.confirming_client.get_or_init(|| self.get_confirming_client().clone());
-        client.0.response_signers.get_or_init(|| ResponseSigners::new(self.get_set_history().get_latest()));
         Ok(client)
-    }
-
-    pub(crate) fn get_response_signers(&self) -> Option<&Arc<ResponseSigners>> {
-        self.0.response_signers.get()
     }
 
     pub(crate) fn get_confirming_client(&self) -> &Self {
@@ -471,9 +462,7 @@ impl Client {
     ) -> Result<T, ClientError> {
         let Shared { endpoints, genesis, options, .. } = &*self.0;
         let timeout = options.compute_call_timeout(genesis.genesis.slot_duration_ms);
-        let signers = self.get_response_signers().cloned();
-        let attempt =
-            |connection: Connection| attempt(connection.with_timeout(timeout).with_signers(signers));
+        let attempt = |connection: Connection| attempt(connection.with_timeout(timeout));
         endpoints.call_endpoint(index, self.0.chain, attempt).await
     }
 

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use mesa_api::ReadOptions;
-use mesa_types::ValidatorId;
 
 use crate::response_signers::ResponseSigners;
 use crate::{Client, ClientError, Connection};
@@ -31,15 +30,6 @@ impl Client {
             self.poll_sets_of_all_nodes().await;
         }
         Ok(count_required_validators(self.get_set_history().get_latest().get_stakes().to_vec()))
-    }
-
-    /// Returns the validator with stake that has given every response to `node_client`, if any. That client comes from
-    /// [`Self::connect_node`]. Call this after the reads for which the validator shall count.
-    pub async fn identify_node(&self, node_client: &Self) -> Result<Option<ValidatorId>, ClientError> {
-        let Some(signers) = node_client.get_response_signers() else { return Ok(None) };
-        node_client
-            .retry_call(|connection| async move { signers.identify_validator(&connection).await })
-            .await
     }
 
     /// Runs `confirm` on every listed node, and returns once the validators for which it is true hold over 1/3 of the

@@ -29,25 +29,6 @@ impl Client {
         Ok(value)
     }
 
-    /// Runs `read`, which uses this client and must have no effect. After an error that `is_contradiction`, it runs again
-    /// with each other node as the active one. Use it instead of [`Self::retry_on_each_node`] if `read` needs several nodes.
-    pub async fn retry_from_next_node<T, E>(
-        &self,
-        read: impl AsyncFn() -> Result<T, E>,
-        is_contradiction: impl Fn(&E) -> bool,
-    ) -> Result<T, E> {
-        let endpoints = self.get_endpoints();
-        let (first_index, mut result) = (endpoints.get_active_index(), Box::pin(read()).await);
-        for offset in 1..endpoints.get_count() {
-            if !result.as_ref().is_err_and(&is_contradiction) {
-                break;
-            }
-            endpoints.set_active_index((first_index + offset) % endpoints.get_count());
-            result = Box::pin(read()).await;
-        }
-        result
-    }
-
     /// Like [`Self::retry_verified_call`] for a result that can lack a part whose absence has no proof. It returns one for
     /// which `is_complete` is false only if no listed node supplies another.
     pub(crate) async fn retry_until_complete<T, F: Future<Output = Result<T, ClientError>>>(

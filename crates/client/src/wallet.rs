@@ -2,7 +2,6 @@
 
 mod client_fields;
 pub(crate) mod payments;
-mod reservation;
 mod resolution;
 mod revocation;
 mod signing;
@@ -23,7 +22,6 @@ use tokio::time::Instant;
 
 pub use self::client_fields::{add_salt, generate_salt};
 use self::payments::{PaymentOptions, PaymentState};
-use self::reservation::BATCH_LIFETIME;
 pub use self::revocation::Revocation;
 use self::signing::Cosigner;
 use self::signing_queue::SigningQueue;
@@ -48,8 +46,6 @@ pub struct Wallet {
     sequence: SequenceId,
     fee_account: AccountId,
     hold_fee: u64,
-    /// See [`Self::set_marker`].
-    marker: Option<u32>,
     /// Whether the fee account could not pay a scheduled higher fee when the last exit was signed.
     lacks_increased_fee: AtomicBool,
     /// With its fee account.
@@ -110,7 +106,6 @@ impl Wallet {
             sequence: SequenceId::new_permanent(id, is_trade),
             fee_account,
             hold_fee: 0,
-            marker: None,
             lacks_increased_fee: false.into(),
             sponsor: None,
             cosigners: Vec::new(),
@@ -141,12 +136,6 @@ impl Wallet {
         })
     }
 
-    /// Returns a wallet with the same signers that continues from the chain's nonce. It knows none of the transactions
-    /// that this one has signed.
-    pub async fn copy_with_chain_nonce(&self) -> Result<Self, ClientError> {
-        self.copy_for_sequence(self.sequence.is_trade()).await
-    }
-
     /// Returns the number of other wallets that sign each transaction, the sponsor included.
     pub fn count_cosigners(&self) -> usize {
         usize::from(self.sponsor.is_some()) + self.cosigners.len()
@@ -160,12 +149,6 @@ impl Wallet {
     /// Makes each later `place_hold` pay at least `fee`. A wallet with many long holds needs more than the required fee.
     pub fn set_hold_fee(&mut self, fee: u64) {
         self.hold_fee = fee;
-    }
-
-    /// Adds `marker`, a value of [`generate_salt`], to each later transaction that has a salt. It is a declared read of 5
-    /// bytes, which [`SignedTransaction::has_marker`] finds.
-    pub fn set_marker(&mut self, marker: u32) {
-        self.marker = Some(marker);
     }
 
     /// Proves the next wallet nonce in a confirmed state. This wallet does not adopt it.
@@ -216,24 +199,7 @@ impl Wallet {
         &self,
         instructions: impl IntoIterator<Item = Instruction>,
     ) -> Result<Vec<SignedTransaction>, ClientError> {
-        let lifetime = self.client.get_options().transaction_lifetime;
-        self.sign_consecutively(instructions.into_iter().collect(), lifetime, 0).await
-    }
-
-    /// Like [`Self::sign_instructions`] for up to 2,048 `transfers`, of which the first reserves the nonces of the
-    /// others. Start at the nonce from [`Client::wait_until_unreserved`], or after a batch that applied wholly, and
-    /// send the others only once the first is proven to have applied. No two such batches then interleave.
-    /// Each `noop` among `transfers` also reserves the nonces after it, so any one of several can start the batch.
-    pub async fn sign_batch(
-        &self,
-        transfers: Vec<Instruction>,
-    ) -> Result<Vec<SignedTransaction>, ClientError> {
-        let count = transfers.len();
-        if count > MAX_BATCH_TRANSACTIONS {
-            let message = format!("transfers has {count} items, expected at most {MAX_BATCH_TRANSACTIONS}");
-            return Err(ClientError::InvalidInput(message));
-        }
-        self.sign_consecutively(transfers, BATCH_LIFETIME, count.saturating_sub(1) as u16).await
+        self.sign_consecutively(instructions.into_iter().collect()).await
     }
 
     /// Its waits are measured from `start_time`.

@@ -5,16 +5,15 @@ mod stored_reports;
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use anyhow::{Context, anyhow, ensure};
-use mesa_api::{Commitment, ReadOptions, Receipt, Response};
+use anyhow::{Context, ensure};
+use mesa_api::{Commitment, ReadOptions, Receipt};
 use mesa_client::{Outcome, Resolution, SignedTransaction};
 use mesa_types::{ChainId, Slot, TransactionId};
 
 use crate::output::{OutputFormat, print_diagnostic};
-use crate::payout::duplicates::select_action;
 use crate::wallet::execution_report::get_receipt_status;
 use crate::wallet::format::{describe_failed_payments, format_name};
-use crate::wallet::journal::{Action, Attempt, FinalOutcome, Journal, StateDirectory};
+use crate::wallet::journal::{Action, Journal, StateDirectory};
 use crate::wallet::network::NetworkArguments;
 use crate::wallet::predecessors::find_earlier_record;
 use crate::wallet::run_future;
@@ -36,7 +35,7 @@ pub struct Arguments {
 #[derive(serde::Serialize)]
 struct Report {
     id: TransactionId,
-    /// `applied`, `partial`, `failed`, `superseded`, `expired`, or `discarded` if it was never sent. If a repetition of
+    /// `applied`, `partial`, `failed`, `superseded` or `expired`. If a repetition of
     /// the command has applied instead of the transaction, this is the status of that repetition, which `receipt` names.
     status: &'static str,
     slot: Option<Slot>,
@@ -48,24 +47,14 @@ struct Report {
 }
 
 impl Report {
-    fn new((id, resolution): (TransactionId, Option<Resolution>)) -> Self {
-        let (status, Response { context, value }) = match resolution {
-            Some(Resolution::Executed(proven)) => (get_receipt_status(&proven.value), proven),
-            Some(Resolution::Superseded(proven)) => ("superseded", proven),
-            Some(Resolution::Expired(context)) => {
-                return Self {
-                    id,
-                    status: "expired",
-                    slot: Some(context.slot),
-                    receipt: None,
-                    earlier_chain_id: None,
-                };
-            }
-            None => {
-                return Self { id, status: "discarded", slot: None, receipt: None, earlier_chain_id: None };
-            }
+    fn new(id: TransactionId, resolution: Resolution) -> Self {
+        let slot = Some(resolution.get_context().slot);
+        let (status, receipt) = match resolution {
+            Resolution::Executed(proven) => (get_receipt_status(&proven.value), Some(proven.value)),
+            Resolution::Superseded(proven) => ("superseded", Some(proven.value)),
+            Resolution::Expired(_) => ("expired", None),
         };
-        Self { id, status, slot: Some(context.slot), receipt: Some(value), earlier_chain_id: None }
+        Self { id, status, slot, receipt, earlier_chain_id: None }
     }
 
     /// Makes the report of a command's superseded transaction that of its applied repetition. If the transaction itself
@@ -76,10 +65,7 @@ impl Report {
         journal: &Journal,
         directory: &StateDirectory,
     ) -> anyhow::Result<()> {
-        let (client, journal_state) = (sender.get_client(), journal.get_state());
-        let (Some(attempt), Some(slot), Some(receipt)) =
-            (journal_state.get_command_attempt(), self.slot, &self.receipt)
-        else {
+        let (client, Some(slot), Some(receipt)) = (sender.get_client(), self.slot, &self.receipt) else {
             return Ok(());
         };
         let (client, commitment) = match self.earlier_chain_id {
@@ -87,10 +73,9 @@ impl Report {
             None => (client.clone(), sender.commitment),
         };
         if receipt.id == self.id {
-            let wallet = attempt.transaction.envelope.wallet;
-            directory.remove_repeated(&client, wallet, journal_state, Some(slot)).await;
+            directory.remove_repeated(&client, journal, Some(slot)).await;
         } else if let Some(status) =
-            journal_state.find_repetition_status(&client, receipt, slot, commitment).await?
+            journal.find_repetition_status(&client, receipt, slot, commitment).await?
         {
             self.status = status;
         }
@@ -102,8 +87,7 @@ impl Report {
             let cause = match (self.earlier_chain_id, self.status) {
                 (Some(chain_id), _) => format!("chain {chain_id} ended without it"),
                 (None, "expired") => "it has expired".into(),
-                (None, "superseded") => "another transaction consumed its nonce".into(),
-                (None, _) => "it did not reach this chain".into(),
+                (None, _) => "another transaction consumed its nonce".into(),
             };
             return format!("Transaction {} will never apply: {cause}", self.id);
         };
@@ -139,13 +123,10 @@ async fn resolve_unjournaled(sender: &Sender, id: TransactionId, action: Action)
             "the sender of transaction {id} is wallet {actual}, expected wallet {expected}; if it is a draft, submit that again"
         );
         ensure!(action == Action::Cancel, "the command that sent transaction {id} is still running");
-        return Ok(Report::new((
-            id,
-            Some(sender.wallet.cancel_transaction(&transaction, sender.commitment).await?),
-        )));
+        return Ok(Report::new(id, sender.wallet.cancel_transaction(&transaction, sender.commitment).await?));
     }
     let proven = sender.get_client().get_verified_receipt(id, sender.commitment.into()).await;
-    let build_report = |proven| Report::new((id, Some(Resolution::Executed(proven))));
+    let build_report = |proven| Report::new(id, Resolution::Executed(proven));
     if proven.is_err()
         && let Some((archive, _)) = find_earlier_record(sender.get_client(), id).await?
     {
@@ -172,13 +153,13 @@ async fn resolve_cosigned(
         })?;
         let build_resolution =
             if proven.value.id == id { Resolution::Executed } else { Resolution::Superseded };
-        return Ok(Report::new((id, Some(build_resolution(proven)))));
+        return Ok(Report::new(id, build_resolution(proven)));
     }
     let mut tracker = client.track_transactions(std::slice::from_ref(transaction), true);
     tracker.wait_for_outcomes(sender.commitment).await?;
     let (outcomes, result) = tracker.prove_or_replace_outcomes(sender.commitment).await;
     match (tracker.get_states()[0].get_resolution(), &outcomes[0]) {
-        (Some(resolution), _) => return Ok(Report::new((id, Some(resolution.clone())))),
+        (Some(resolution), _) => return Ok(Report::new(id, resolution.clone())),
         (None, Outcome::Executed(_)) => result?,
         (None, _) => {}
     }
@@ -189,33 +170,33 @@ async fn resolve_cosigned(
         )
     })?;
     let status = if outcomes[0] == Outcome::Superseded { "superseded" } else { "expired" };
-    Ok(Report { status, ..Report::new((id, None)) })
+    Ok(Report { id, status, slot: None, receipt: None, earlier_chain_id: None })
 }
 
-/// Proves how the transactions in the `journal` of an earlier chain ended. It omits a payout's rows whose recorded
-/// ending the recovery has kept.
-async fn resolve_earlier_journal(sender: &Sender, journal: &Journal) -> anyhow::Result<Vec<Report>> {
-    let mut results = journal.resolve_on_archive(sender.get_client(), &journal.get_state().attempts).await?;
-    results.retain(|result| {
-        result.endings.iter().any(|(attempt, ending)| {
-            let is_applied = matches!(ending, FinalOutcome::Applied { .. });
-            attempt.row.is_none() || attempt.ending.is_none() || attempt.may_have_applied() != is_applied
-        })
-    });
-    let reports = results.into_iter().map(|result| Report {
-        earlier_chain_id: Some(journal.get_chain_id()),
-        ..Report::new((result.id, Some(result.resolution)))
-    });
-    Ok(reports.collect())
+/// Ends the wallet's own transaction of `journal`.
+async fn resolve_own(sender: &Sender, journal: &mut Journal, action: Action) -> anyhow::Result<Report> {
+    let (id, chain_id, path) =
+        (journal.get_transaction().id, journal.get_chain_id(), journal.get_path().display().to_string());
+    if chain_id != sender.state.chain_id {
+        let resolution = journal.resolve_on_archive(sender.get_client()).await;
+        let resolution = resolution
+            .with_context(|| format!("{path} may have applied before the recovery, so do not pay again"))?;
+        return Ok(Report { earlier_chain_id: Some(chain_id), ..Report::new(id, resolution) });
+    }
+    let resolution = journal.resolve_transaction(&sender.wallet, action, sender.commitment).await.with_context(|| {
+        format!(
+            "{path} is unresolved; do not pay again, and repeat this command, with an archive in --rpc if history is \
+             pruned. If its noop is refused, repeat it once the transaction has expired"
+        )
+    })?;
+    Ok(Report::new(id, resolution))
 }
 
 /// Returns those of `journals` that have the unresolved transaction `id`, repeat it or are repeated by it.
 fn select_journals(journals: Vec<Journal>, id: TransactionId) -> Vec<Journal> {
-    let has_id = |journal: &Journal| journal.get_state().list_unresolved().iter().any(|found| found.id == id);
+    let has_id = |journal: &Journal| journal.get_transaction().id == id;
     let (mut selected, mut others): (Vec<_>, Vec<_>) = journals.into_iter().partition(has_id);
-    others.retain(|other| {
-        selected.iter().any(|journal| journal.get_state().is_same_payment(other.get_state()))
-    });
+    others.retain(|other| selected.iter().any(|journal| journal.is_same_payment(other)));
     selected.extend(others);
     selected
 }
@@ -233,107 +214,51 @@ pub fn run_command(
 ) -> anyhow::Result<()> {
     run_future(async {
         let sender = signer.open_sender(&network).await?;
-        let (Sender { wallet, state, commitment, .. }, mut reports) = (&sender, Vec::<Report>::new());
+        let (Sender { wallet, state, .. }, mut reports) = (&sender, Vec::<Report>::new());
         let action = if cancel { Action::Cancel } else { Action::Resend };
         let (mut locks, mut resolved_journals) = (Vec::new(), Vec::<Journal>::new());
-        let (mut errors, mut repeated_journals) = (Vec::new(), Vec::new());
+        let mut errors = Vec::from_iter(state.check_interrupted_payouts(wallet.get_id()).err());
         for directory in state.predecessors.iter().chain([state]) {
             if let Some(id) = id {
-                state.mark_repeated_by_payout(directory, wallet.get_id(), id)?;
                 directory.reopen_unproven(wallet.get_id(), id)?;
             }
             let (lock, mut journals) = directory.open_interrupted(wallet.get_id())?;
             locks.push(lock);
             directory.check_idle(wallet.get_id(), &journals, id)?;
-            // An interrupted payout has not removed the journals of the transfers that its rows repeat.
-            for payout in journals.iter().map(Journal::get_state) {
-                let is_selected = id.is_none_or(|id| payout.list_unresolved().iter().any(|row| row.id == id));
-                if is_selected && payout.payout_id.is_some() && directory.chain_id == state.chain_id {
-                    directory.remove_repeated(sender.get_client(), wallet.get_id(), payout, None).await;
-                }
-            }
-            journals.retain(|journal| !matches!(journal.get_path().try_exists(), Ok(false)));
             journals.extend(directory.open_cosigned(wallet.get_id(), id)?);
             if let Some(id) = id {
                 journals = select_journals(journals, id);
             }
             // A repetition comes first, because the `noop` of an expired transaction would cancel it.
-            journals.sort_by_cached_key(|journal| {
-                let state = journal.get_state();
-                (
-                    state.list_unresolved().first().map(|first| first.envelope.nonce),
-                    Reverse(state.repeated_ids.len()),
-                )
+            journals.sort_by_key(|journal| {
+                (journal.get_transaction().envelope.nonce, Reverse(journal.get_state().repeated_ids.len()))
             });
             for mut journal in journals {
-                let path = journal.get_path().display().to_string();
+                let (path, transaction) =
+                    (journal.get_path().display().to_string(), journal.get_transaction());
                 eprintln!("Resolving {path}");
-                let first_index = reports.len();
-                if directory.chain_id == state.chain_id
-                    && let Some(Attempt { transaction, .. }) = journal.get_state().get_command_attempt()
+                let mut report = if directory.chain_id == state.chain_id
                     && transaction.envelope.wallet != wallet.get_id()
                 {
                     match resolve_cosigned(&sender, transaction, action).await {
-                        Ok(report) => reports.push(report),
+                        Ok(report) => report,
                         // The wallet's own transactions do not depend on it.
                         Err(error) => {
                             errors.push(error.context(format!("{path} is unresolved; do not pay again")));
                             continue;
                         }
                     }
-                } else if directory.chain_id == state.chain_id {
-                    let resolve_journal = async {
-                        // If the transfer took its nonce, a payout would sign its equal row again.
-                        let action = match cancel
-                            || state.find_repeating_payout(sender.get_client(), &journal).await?.is_some()
-                        {
-                            true => Action::Cancel,
-                            false => select_action(&sender, journal.get_state()).await?,
-                        };
-                        journal.resolve_transactions(wallet, action, *commitment).await
-                    };
-                    let results = resolve_journal.await.with_context(|| {
-                        format!("{path} is unresolved; do not pay again, and repeat this command, with an archive in --rpc if history is pruned. \
-                            If its noop is refused, repeat it once the transaction has expired")
-                    })?;
-                    reports.extend(results.into_iter().map(Report::new));
                 } else {
-                    reports.extend(resolve_earlier_journal(&sender, &journal).await.with_context(|| {
-                        format!("{path} may have applied before the recovery, so do not pay again")
-                    })?);
-                }
-                if let [report] = &mut reports[first_index..] {
-                    let describe_risk =
-                        || format!("a repetition of {path} may have applied, so do not pay again");
-                    report
-                        .merge_repetition(&sender, &journal, directory)
-                        .await
-                        .with_context(describe_risk)?;
-                    report.id = id.unwrap_or(report.id);
-                    if report.status != "applied"
-                        && let Some(payout_id) = state
-                            .find_repeating_payout(sender.get_client(), &journal)
-                            .await
-                            .with_context(describe_risk)?
-                    {
-                        // This must be printed before the journal is removed.
-                        print_diagnostic(format_args!(
-                            "Transaction {} had no effect; do not pay again, and go by the result of payout {payout_id}, \
-                             which has an equal row",
-                            report.id
-                        ));
-                        errors.push(anyhow!("payout {payout_id} repeats transaction {}", report.id));
-                        repeated_journals.push((journal, report.status == "failed"));
-                        reports.truncate(first_index);
-                        continue;
-                    }
-                }
+                    resolve_own(&sender, &mut journal, action).await?
+                };
+                let result = report.merge_repetition(&sender, &journal, directory).await;
+                result.with_context(|| {
+                    format!("a repetition of {path} may have applied, so do not pay again")
+                })?;
+                report.id = id.unwrap_or(report.id);
                 // A second report would permit a second payment.
-                if resolved_journals
-                    .iter()
-                    .any(|other| other.get_state().is_same_payment(journal.get_state()))
-                {
-                    reports.truncate(first_index);
+                if !resolved_journals.iter().any(|other| other.is_same_payment(&journal)) {
+                    reports.push(report);
                 }
                 resolved_journals.push(journal);
             }
@@ -352,36 +277,25 @@ pub fn run_command(
                 }
             }
         }
-        for (journal, has_failed) in repeated_journals {
-            match has_failed {
-                // Without the journal, `mesa resolve ID` would report the receipt, which permits paying again.
-                true => journal.mark_unproven(state),
-                false => journal.mark_reported(state),
-            }
-        }
         if resolved_journals.is_empty() && reports.is_empty() && !errors.is_empty() {
             return report_errors(errors);
         }
         if let Some(id) = id.filter(|_| reports.is_empty()) {
             reports.push(resolve_unjournaled(&sender, id, action).await?);
         }
-        let remaining_work = BTreeSet::from_iter(
-            resolved_journals.iter().filter_map(|journal| journal.get_state().describe_remaining_work()),
-        );
+        let remaining_work =
+            BTreeSet::from_iter(resolved_journals.iter().filter_map(Journal::describe_remaining_work));
         if output == OutputFormat::Json {
             remaining_work.iter().for_each(|line| eprintln!("{line}"));
         }
         let lines: Vec<_> = reports.iter().map(Report::format_text).chain(remaining_work).collect();
         output.print_result(&reports, || match &lines[..] {
-            [] => format!(
-                "Wallet {} has no interrupted transaction or payout in the state directory",
-                wallet.get_id()
-            ),
+            [] => format!("Wallet {} has no interrupted transaction in the state directory", wallet.get_id()),
             lines => lines.join("\n"),
         })?;
         for journal in resolved_journals {
             match stored_reports::store_report(&sender, &journal, &reports) {
-                Ok(()) => journal.mark_reported(state),
+                Ok(()) => journal.mark_reported(),
                 Err(error) => print_diagnostic(format_args!(
                     "warning: {} stays interrupted for the other signers: {error:#}",
                     journal.get_path().display()

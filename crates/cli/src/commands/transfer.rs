@@ -7,6 +7,7 @@ use crate::wallet::arguments::parse_reference;
 use crate::wallet::catalog::{FundsArguments, find_verified_account};
 use crate::wallet::keys::{WalletArgument, parse_wallet};
 use crate::wallet::network::NetworkArguments;
+use crate::wallet::payment_ids::PaymentIdArguments;
 use crate::wallet::run_future;
 use crate::wallet::sender::{Sender, SignerArguments};
 
@@ -14,6 +15,8 @@ use crate::wallet::sender::{Sender, SignerArguments};
 pub struct Arguments {
     #[command(flatten)]
     payment: PaymentArguments,
+    #[command(flatten)]
+    payment_id: PaymentIdArguments,
     #[command(flatten)]
     signer: SignerArguments,
     #[command(flatten)]
@@ -47,12 +50,14 @@ impl PaymentArguments {
 }
 
 pub fn run_command(
-    Arguments { payment, signer, network }: Arguments,
+    Arguments { payment, payment_id, signer, network }: Arguments,
     output: OutputFormat,
 ) -> anyhow::Result<()> {
     run_future(async {
         let sender = signer.open_sender(&network).await?;
         let leg = payment.resolve_leg(&sender).await?;
-        sender.execute_instruction(Instruction::Transfer { leg, reference: payment.reference }, output).await
+        payment_id
+            .execute_payment(&sender, Instruction::Transfer { leg, reference: payment.reference }, output)
+            .await
     })
 }

@@ -4,14 +4,13 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt};
+use indicatif::{ProgressBar, ProgressStyle};
 use mesa_api::methods::GetWallet;
 use mesa_api::{AccountInfo, ErrorCode, ReadOptions, WalletInfo};
-use mesa_client::Client;
-use mesa_types::{AssetId, Instruction, WalletId};
+use mesa_client::{Client, PaymentCosts};
+use mesa_types::{AssetId, WalletId};
 
-use super::earlier_payments::Transfer;
-use super::results::{Totals, start_progress_bar};
-use super::rounds::estimate_fees;
+use super::results::Totals;
 use crate::wallet::catalog::{describe_missing_account, find_account, verify_owners};
 use crate::wallet::sender::Sender;
 
@@ -35,7 +34,8 @@ impl FoundAccounts {
     /// Reads the account of each of `keys` with its wallet, and proves the owners.
     async fn read_accounts(client: &Client, keys: &[(WalletId, AssetId)]) -> anyhow::Result<Self> {
         let ids = BTreeSet::from_iter(keys.iter().map(|(wallet, _)| *wallet));
-        let progress = start_progress_bar("Checking recipients", ids.len());
+        let style = ProgressStyle::with_template("Checking recipients {wide_bar} {pos}/{len}, {eta} left")?;
+        let progress = ProgressBar::new(ids.len() as u64).with_style(style);
         let read_wallet =
             async |wallet| match client.read(&GetWallet { wallet }, ReadOptions::CONFIRMED).await {
                 Err(error) if error.get_code() == Some(ErrorCode::NotFound) => Ok((wallet, None)),
@@ -108,29 +108,13 @@ impl<'a> Accounts<'a> {
     }
 }
 
-/// Checks that the payer and the sponsor can afford `transfers` and `noop_count` `noop`s, and returns their totals.
-pub async fn check_funds(
-    sender: &Sender,
-    transfers: &[Transfer<'_>],
-    uses_batches: bool,
-    noop_count: usize,
-) -> anyhow::Result<Totals> {
+/// Checks that the payer and the sponsor can afford `totals` and `costs`.
+pub async fn check_funds(sender: &Sender, totals: &Totals, costs: PaymentCosts) -> anyhow::Result<()> {
     let Sender { catalog, wallet, .. } = sender;
-    let mut fees = estimate_fees(transfers, uses_batches, wallet).await?;
-    let mut purpose = "the unpaid rows and fees".to_owned();
-    if noop_count > 0 {
-        fees += noop_count as i128 * i128::from(wallet.estimate_fee(Instruction::Noop).await?);
-        purpose += &format!(", with {noop_count} noops that reserve nonces against another payer");
-    }
-    let mut totals = Totals { fees, ..Totals::default() };
-    for transfer in transfers {
-        totals.add_row(transfer.row);
-    }
     let mut debits =
-        BTreeMap::from_iter(totals.amounts.iter().map(|(asset, total)| ((wallet.get_id(), *asset), *total)));
-    if fees > 0 {
-        *debits.entry((wallet.get_fee_payer(), AssetId::FEE)).or_default() += fees;
-    }
+        BTreeMap::from_iter(totals.iter().map(|(asset, total)| ((wallet.get_id(), *asset), *total)));
+    *debits.entry((wallet.get_fee_payer(), AssetId::FEE)).or_default() += i128::from(costs.fees);
+    *debits.entry((wallet.get_id(), AssetId::FEE)).or_default() += i128::from(costs.deposit);
     for ((payer, asset), total) in debits {
         let check_account = async |client: &Client| {
             let account = find_account(client, payer, catalog.get_asset(asset)?).await?;
@@ -139,11 +123,12 @@ pub async fn check_funds(
             // A private node hides the balance of a sponsor with an external signer.
             ensure!(
                 available >= total || account.is_hidden,
-                "wallet {payer} has {actual} available, expected at least {expected} for {purpose}"
+                "wallet {payer} has {actual} available, expected at least {expected} for the unpaid rows, the fees \
+                 and the deposit of the payment log"
             );
             Ok(())
         };
         sender.get_client().retry_on_each_node(check_account).await?;
     }
-    Ok(totals)
+    Ok(())
 }

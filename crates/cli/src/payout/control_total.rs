@@ -3,17 +3,14 @@
 //! Nothing in a file tells a payment from a subtotal that has an address, or from a row that was not approved. A total
 //! from the payer's own records does, so no payout starts without one.
 
-use std::collections::BTreeMap;
 use std::io::IsTerminal;
 
 use anyhow::{Context, bail, ensure};
-use mesa_types::AssetId;
 
 use super::cell::{infer_decimal_separator, parse_cell_amount};
+use super::results::{Totals, sum_rows};
 use super::sheet::{MAX_REPORTED_ERRORS, Row};
 use crate::wallet::catalog::Catalog;
-
-type Totals = BTreeMap<AssetId, i128>;
 
 /// Asks for the total of each asset without showing the file's, which the user would only repeat.
 fn prompt_for_totals(actual: &Totals, catalog: &Catalog) -> anyhow::Result<Vec<String>> {
@@ -52,10 +49,7 @@ fn add_total(text: &str, expected: &mut Totals, actual: &Totals, catalog: &Catal
 
 /// Fails unless `rows` add up to `total_texts`, each of the form `AMOUNT[:ASSET]`. Without any, it asks the user.
 pub fn check_control_totals(rows: &[Row], total_texts: &[String], catalog: &Catalog) -> anyhow::Result<()> {
-    let (mut actual, mut expected) = (Totals::new(), Totals::new());
-    for Row { payment, .. } in rows {
-        *actual.entry(payment.asset).or_default() += i128::from(payment.amount);
-    }
+    let (actual, mut expected) = (sum_rows(rows), Totals::new());
     let total_texts =
         if total_texts.is_empty() { &prompt_for_totals(&actual, catalog)? } else { total_texts };
     for text in total_texts {

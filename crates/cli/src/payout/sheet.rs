@@ -6,7 +6,7 @@ use anyhow::{bail, ensure};
 use csv::StringRecord;
 use mesa_api::{AddressError, AssetInfo, WalletName};
 use mesa_types::{AssetId, WalletId};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use super::cell::{DecimalSeparator, parse_cell_amount};
 use super::columns::{Columns, Role};
@@ -16,7 +16,6 @@ use super::misreads::{
     check_alignment, check_extra_cells, check_hidden_rows, check_implied_asset, check_text_line,
     resembles_payment,
 };
-use super::payment_ids::{append_payment_id, find_repeated_ids};
 use super::records::{RawRecord, iter_raw_records};
 use super::restrictions::PaymentTerms;
 use super::total_lines::{check_total_lines, is_total_line};
@@ -29,7 +28,7 @@ mod tests;
 pub const MAX_REPORTED_ERRORS: usize = 20;
 
 /// The content of one row, which is the same however the file is saved or sorted.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
 pub struct Payment {
     pub wallet: WalletId,
     pub asset: AssetId,
@@ -41,7 +40,6 @@ pub struct Payment {
 pub struct Row {
     pub line: u64,
     pub payment: Payment,
-    /// It is also part of the payment's reference.
     pub payment_id: Option<String>,
     /// Whether a cell has the payee's address.
     pub has_address: bool,
@@ -102,13 +100,9 @@ fn parse_payment(
     check_alignment(record, columns, asset, options)?;
     check_extra_cells(record, columns, asset, options)?;
     check_conditions(record, columns, asset, options)?;
-    let (reference, payment_id) = (get_cell(columns.reference), get_cell(columns.payment_id));
+    let reference = get_cell(columns.reference);
     parse_reference(reference).map_err(anyhow::Error::msg)?;
-    let reference = match columns.payment_id {
-        Some(_) => append_payment_id(reference, payment_id)?,
-        None => reference.to_owned(),
-    };
-    Ok(Payment { wallet, asset: asset.id, amount, reference })
+    Ok(Payment { wallet, asset: asset.id, amount, reference: reference.to_owned() })
 }
 
 /// Refuses a row in which another column holds the address of a wallet other than `payee`. Returns whether any
@@ -148,7 +142,7 @@ fn parse_row(
     let payment = parse_payment(record, columns, options)?;
     let has_address = check_other_addresses(record, columns, payment.wallet, options.catalog)?
         || matches!(parse_wallet_cell(&record[columns.wallet]), Ok(WalletName::Address(_)));
-    let payment_id = columns.payment_id.map(|index| record[index].to_owned());
+    let payment_id = columns.payment_id.map(|index| record.get(index).unwrap_or_default().to_owned());
     Ok(Row { line, payment, payment_id, has_address })
 }
 
@@ -275,7 +269,6 @@ pub fn parse_sheet(text: &str, options: &SheetOptions<'_>) -> anyhow::Result<Vec
         sheet.errors = check_total_lines(&sheet.total_lines, &sheet.rows, &columns, options);
     }
     let remedies = Vec::from_iter(sheet.refuse_restrictions(&columns, options)).join(" ");
-    sheet.errors.extend(find_repeated_ids(&sheet.rows));
     sheet.errors.sort();
     match report_line_errors(&sheet.errors) {
         Err(error) if !remedies.is_empty() => bail!(

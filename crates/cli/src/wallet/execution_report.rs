@@ -75,6 +75,7 @@ pub fn is_idempotent(instruction: &Instruction) -> bool {
             | Instruction::ReduceOrder { .. }
             | Instruction::ReplaceQuotes { .. }
             | Instruction::ScheduleCancel { .. }
+            | Instruction::ScheduleTimedCancel { .. }
             | Instruction::RevokeTradeKey { .. }
             | Instruction::SetTradeKey { key: PublicKey::ZERO }
     )
@@ -117,7 +118,7 @@ impl ExecutionReport {
         let repeated_ids = state.list_repeated_ids(client, &transaction).await.context("nothing was sent")?;
         let (journal, is_retry) = match state.record_transaction(&transaction, repeated_ids) {
             Ok((journal, is_retry)) => {
-                state.remove_repeated(client, wallet, journal.get_state(), None).await;
+                state.remove_repeated(client, &journal, None).await;
                 (Some(journal), is_retry)
             }
             Err(error) if is_idempotent(&Transaction::decode(&transaction.bytes)?.body.instruction) => {
@@ -137,10 +138,9 @@ impl ExecutionReport {
         })?;
         if let Some(record) = &report.record {
             if let Some(journal) = &report.journal {
-                state.remove_repeated(client, wallet, journal.get_state(), Some(record.slot)).await;
+                state.remove_repeated(client, journal, Some(record.slot)).await;
             }
             state.write_last_slot(wallet, record.slot);
-            state.log_nonce(record);
         }
         Ok(report)
     }
@@ -224,7 +224,7 @@ impl ExecutionReport {
             state.remove_unproven(&self.envelope);
         }
         if let Some(journal) = self.journal {
-            journal.mark_reported(state);
+            journal.mark_reported();
         }
     }
 
@@ -274,7 +274,7 @@ impl ExecutionReport {
             bail!("a validator reports that the transaction had no effect: {}", self.outcome);
         }
         if let Some(journal) = self.journal {
-            journal.mark_reported(state);
+            journal.mark_reported();
         }
         if let Some(failures) =
             self.record.as_ref().and_then(|record| describe_failed_payments(&record.receipt))

@@ -11,6 +11,7 @@ pub mod journal;
 pub mod keys;
 mod local_cluster;
 pub mod network;
+pub mod payment_ids;
 pub mod pending_file;
 pub mod postings;
 pub mod predecessors;

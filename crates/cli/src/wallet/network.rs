@@ -44,7 +44,10 @@ pub struct NetworkArguments {
     /// Accept one node's answer where no proof exists. Otherwise validators with over 1/3 of the stake must give it.
     #[arg(long, global = true, env = "MESA_TRUST_NODE", value_parser = clap::builder::BoolishValueParser::new())]
     trust_node: bool,
-    /// Where transactions and payouts are journaled [default: ~/.local/state/mesa].
+    /// Take a node's word that an evicted payment id is unused, instead of reading the wallet's log. A wrong answer pays twice.
+    #[arg(long, global = true, env = "MESA_TRUST_ID_INDEX", value_parser = clap::builder::BoolishValueParser::new())]
+    pub trust_id_index: bool,
+    /// Where a transaction without a payment id is recorded until it has ended [default: ~/.local/state/mesa].
     #[arg(long = "state-dir", global = true, env = "MESA_STATE_DIR", value_name = "DIR")]
     state_directory: Option<PathBuf>,
     /// Accept a wallet id as a payee, a guardian, an issuer, or a wallet to recover or freeze. Unlike an address, a mistyped id names an unintended wallet.

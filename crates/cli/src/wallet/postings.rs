@@ -14,8 +14,6 @@ pub struct Posting<'a> {
     pub kind: &'static str,
     /// The reference of the instruction, or of the batch's payment.
     pub reference: String,
-    /// Its index in a `transfer_batch`.
-    pub payment_index: Option<u8>,
     /// The id that the sender gave the payment.
     pub payment_id: Option<PaymentId>,
     /// The other account of a payment.
@@ -88,12 +86,10 @@ pub fn list_postings(record: &TransactionRecord, account: AccountId) -> Vec<Post
         let is_batched = matches!(group.instruction, Instruction::TransferBatch { .. });
         let name = if is_batched { "transfer" } else { get_tag_name(group.instruction) };
         // The first group is the fee.
-        let payment_index = group_index.checked_sub(1).filter(|_| is_batched).map(|index| index as u8);
+        let payment_index = group_index.checked_sub(1).filter(|_| is_batched);
         let postings = list_group_postings(record, account, name, group.reference, group.events);
-        let payment_id = payment_ids.get(usize::from(payment_index.unwrap_or(0))).copied();
-        postings
-            .into_iter()
-            .map(move |posting| Posting { payment_index, ..posting.with_payment_id(payment_id) })
+        let payment_id = payment_ids.get(payment_index.unwrap_or(0)).copied();
+        postings.into_iter().map(move |posting| posting.with_payment_id(payment_id))
     }))
 }
 
@@ -145,7 +141,6 @@ fn list_group_postings<'a>(
             record,
             kind,
             reference: String::from_utf8_lossy(reference).into(),
-            payment_index: None,
             payment_id: None,
             other_account,
             counterparty: None,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use mesa_api::methods::GetSlot;
 use mesa_api::{AssetInfo, Commitment, ReadOptions};
-use mesa_client::{Client, SignedTransaction, Wallet};
+use mesa_client::{Client, PaymentOptions, SignedTransaction, Wallet};
 use mesa_types::{AccountId, Instruction, Transaction, WalletId};
 
 use super::arguments::parse_duration;
@@ -70,10 +70,6 @@ impl SignerArguments {
 }
 
 impl KeyArguments {
-    pub fn read_wallet_id(&self) -> anyhow::Result<WalletId> {
-        Ok(read_wallet_key(&self.key)?.0)
-    }
-
     pub async fn open_sender(&self, network: &NetworkArguments) -> anyhow::Result<Sender> {
         let open_signer = |key: WalletKey| key.into_signer(network.signer_command.as_deref());
         let (id, key) = read_wallet_key(&self.key)?;
@@ -95,6 +91,11 @@ impl KeyArguments {
             let (cosigner, key) = read_cosigner(text, &client).await?;
             wallet.add_cosigner_with_signer(cosigner, key.map(open_signer).transpose()?)?;
         }
+        wallet.set_payment_options(PaymentOptions {
+            record_cache: Some(state.get_record_cache_path(id)),
+            trusts_id_index: network.trust_id_index,
+            ..PaymentOptions::default()
+        });
         let id_policy = IdPolicy::new(&client, network.allow_wallet_ids, Some(&self.key));
         Ok(Sender { state, id_policy, wallet, catalog, commitment: self.commitment.into(), draft: None })
     }

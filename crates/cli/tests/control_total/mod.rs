@@ -1,17 +1,23 @@
-//! Supplies the control totals of the payouts in tests whose subject is not the total.
+//! Supplies the control totals and the names of the payouts in tests that have another subject.
 
 use std::collections::BTreeMap;
 use std::path::Path;
 
 /// Returns the `--expect-total` options if `arguments` are a payout without them, and its file has a header and only
-/// plain amounts.
+/// plain amounts. Without `--id`, the file name is the payout's name.
 pub fn list_total_options(directory: &Path, arguments: &str) -> Vec<String> {
     let words = Vec::from_iter(arguments.split_whitespace());
     let totals = match words[..] {
         ["payout", name, ..] if !words.contains(&"--expect-total") => sum_amounts(&directory.join(name)),
         _ => None,
     };
-    totals.iter().flatten().map(|(suffix, total)| format!("--expect-total={total:.4}{suffix}")).collect()
+    let id_option = match words[..] {
+        ["payout", name, ..] if !words.contains(&"--id") => Some(format!("--id={name}")),
+        _ => None,
+    };
+    let total_options =
+        totals.iter().flatten().map(|(suffix, total)| format!("--expect-total={total:.4}{suffix}"));
+    total_options.chain(id_option).collect()
 }
 
 /// Returns the sum for each `:ASSET` suffix, which is empty if the file has no asset column.

@@ -379,10 +379,9 @@ fn a_network_is_restored_from_an_archive_after_every_disk_is_lost() {
     archive.start_process(&network.cluster, &[]);
     let key_path = get_wallet_path(&network, "alice");
     run_command(&format!("hold place --key {key_path} --to 2 --amount 5 --expires-in 1h")).unwrap();
-    for name in ["pay.csv", "copy.csv"] {
-        std::fs::write(directory.get_path().join(name), "wallet,amount,asset\n3,7,EUR\n").unwrap();
-    }
-    run_command(&format!("payout pay.csv --expect-total 7 --key {key_path} --trust-node")).unwrap();
+    std::fs::write(directory.get_path().join("pay.csv"), "wallet,amount,asset\n3,7,EUR\n").unwrap();
+    let payout = format!("payout pay.csv --id may --expect-total 7 --key {key_path} --trust-node");
+    run_command(&payout).unwrap();
     let [archived_transfer, lost_transfer] =
         [1, 2].map(|amount| format!("transfer --key {key_path} --to 3 --asset EUR --amount {amount}"));
     // The transaction applies, but the command cannot report that.
@@ -452,10 +451,7 @@ fn a_network_is_restored_from_an_archive_after_every_disk_is_lost() {
         assert!(message.contains(&format!("an archive of chain {old_chain_id}")), "{message}");
     }
 
-    for (name, expected) in [("pay.csv", "began on chain"), ("copy.csv", "--old-archive")] {
-        let message = run_command(&format!("payout {name} --expect-total 7 --key {key_path}")).unwrap_err();
-        assert!(message.contains(expected), "{message}");
-    }
+    assert!(run_command(&payout).unwrap_err().contains("every row was already paid"));
     for transfer in [&archived_transfer, &lost_transfer] {
         assert!(run_command(transfer).unwrap_err().contains("could pay twice"));
     }

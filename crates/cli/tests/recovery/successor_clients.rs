@@ -26,7 +26,6 @@ use crate::support::*;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 /// A block this far below the last one is proven by a confirmation, and not by a link to the last one.
 const CONFIRMATION_DISTANCE: u64 = 70;
-const COMPARISON_WARNING: &str = "were not compared";
 
 /// A `mesa archive` process for the `predecessor` directory that a recovery wrote.
 pub struct SealedArchive {
@@ -137,10 +136,12 @@ impl Shell {
     }
 
     fn write_payout(&self, name: &str, references: &[&str]) {
-        let rows = (2..).zip(references).map(|(amount, reference)| format!("2,{amount},EUR,{reference}\n"));
+        let rows = (2..)
+            .zip(references)
+            .map(|(amount, reference)| format!("2,{amount},EUR,{reference},{reference}\n"));
         std::fs::write(
             self.directory.join(name),
-            format!("wallet,amount,asset,reference\n{}", String::from_iter(rows)),
+            format!("wallet,amount,asset,reference,payment_id\n{}", String::from_iter(rows)),
         )
         .unwrap();
     }
@@ -204,7 +205,7 @@ fn old_archive_that_withholds_a_proof_needs_trust() {
 
 #[test]
 fn commands_pay_each_payment_once_across_two_recoveries() {
-    const PAYOUT: &str = "payout pay.csv --pay-again=4 --trust-old-archive";
+    const PAYOUT: &str = "payout pay.csv --amend";
     const ROWS: [&str; 4] = ["ALPHA", "BRAVO", "MONTHLY", "DELTA"];
     let mut first = start_validator();
     let shell = Shell::new(&first);
@@ -228,7 +229,7 @@ fn commands_pay_each_payment_once_across_two_recoveries() {
     let mut second = first.start_successor("second");
 
     let lookup = format!("transaction {lost_id}");
-    for arguments in [&kept_transfer, &lost_transfer, "resolve", PAYOUT, "statement --asset EUR", &lookup] {
+    for arguments in [&kept_transfer, &lost_transfer, "resolve", "statement --asset EUR", &lookup] {
         shell.assert_failure(arguments, "--old-archive");
     }
     assert_eq!(shell.run_json("statement --asset EUR --since-restore")["row_count"], 0);
@@ -252,7 +253,7 @@ fn commands_pay_each_payment_once_across_two_recoveries() {
     shell.with_archives(&[&longer_archive.address]).assert_failure("resolve", "does not end at height");
     let proxy = Proxy::start(&longer_archive.address, None);
     proxy.alter_values("getGenesis", |info| *info = GENESIS_INFO.get().unwrap().clone());
-    for arguments in ["resolve", &lost_transfer, PAYOUT, &format!("{lookup} --state-dir empty")] {
+    for arguments in ["resolve", &lost_transfer, &format!("{lookup} --state-dir empty")] {
         shell.with_archives(&[&proxy.address]).assert_failure(arguments, "proof is invalid");
     }
     let proxy = Proxy::start(&first_archive.address, None);
@@ -263,17 +264,10 @@ fn commands_pay_each_payment_once_across_two_recoveries() {
     shell.assert_failure(&lookup, "will never apply");
     shell.assert_failure(&kept_transfer, "a proof shows");
     shell.run_json(&lost_transfer);
-    shell.assert_failure("payout pay.csv --pay-again=4", "pass --trust-old-archive");
-    // This validator dates the successor's first block, and so the ended chain, before `--since`.
-    let proxy = Proxy::start(&shell.rpc_address, None);
-    proxy.alter_values("findHeight", |height| *height = 2.into());
-    shell.write_payout("early.csv", &ROWS[..1]);
-    let arguments = format!("payout early.csv --since 2020-01-01 --rpc {}", proxy.address);
-    shell.assert_failure(&arguments, "the preceding block is dated");
     assert_eq!(shell.run_json(PAYOUT)["paid"], 1);
     let third_directory = write_early_successor(&mut second, "third");
     shell.write_payout("pay.csv", &ROWS);
-    assert_eq!(shell.run_json("payout pay.csv --trust-old-archive")["paid"], 1);
+    assert_eq!(shell.run_json(PAYOUT)["paid"], 1);
     second.cluster.kill_all().unwrap();
     let _third = second.start_successor("third");
 
@@ -287,13 +281,10 @@ fn commands_pay_each_payment_once_across_two_recoveries() {
         [[&*kept_id, "applied"], [&last_id, "applied"], [&dropped_id, "expired"]]
     );
     assert_eq!(shell.run_json(&format!("resolve {kept_id}"))[0], reports[0]);
-    let summary = shell.run_json("payout pay.csv --trust-old-archive");
+    let summary = shell.run_json(PAYOUT);
     assert_eq!([&summary["paid"], &summary["already_paid"]], [1, 3]);
     shell.write_payout("copy.csv", &ROWS);
-    shell.assert_failure("payout copy.csv", "already shows 4 of the 4");
-    std::fs::write(shell.directory.join("hold.csv"), "wallet,amount,asset,reference\n2,7,USD,HOTEL\n")
-        .unwrap();
-    shell.assert_failure("payout hold.csv --state-dir empty", "already shows 1 of the 1");
+    shell.assert_failure("payout copy.csv", "pass --pay-again");
 
     let capture = shell.run_json(&format!("hold capture --key wallets/bob.json --from 1 --id {hold_id}"));
     assert_eq!(capture["record"]["reference"], "HOTEL");
@@ -323,312 +314,74 @@ fn commands_pay_each_payment_once_across_two_recoveries() {
     assert_eq!(shell.run_json("transaction --reference MONTHLY")["items"].as_array().unwrap().len(), 2);
 }
 
+/// The first successor loses a payout's later rows and a transfer, and the second one loses nothing. No run needs an
+/// archive or a state directory.
 #[test]
-fn confirmation_of_a_lost_row_covers_only_earlier_payments() {
+fn reruns_after_recoveries_pay_exactly_the_lost_ids() {
     let mut first = start_validator();
     let shell = Shell::new(&first);
-    for name in ["january.csv", "february.csv", "march.csv"] {
-        shell.write_payout(name, &["SALARY", "RENT"]);
-    }
-    shell.run_json("payout january.csv");
-    let directory = write_early_successor(&mut first, "second");
-    shell.run_json("payout february.csv --pay-again");
-    shell.run_json("payout march.csv --pay-again");
-    first.cluster.kill_all().unwrap();
-    let _second = first.start_successor("second");
-    let archive = SealedArchive::start(&directory, &directory, &[]).unwrap();
-    let shell = shell.with_archives(&[&archive.address]);
-    assert_eq!(shell.run_json("payout february.csv --trust-old-archive")["paid"], 2);
-    // The repeated option confirms nothing new, because another run may have replaced the lost payments.
-    shell.assert_failure("payout march.csv --pay-again --trust-old-archive", "already shows 2 of the 2");
-    assert_eq!(list_references(&shell.run_json("statement --asset EUR")), ["SALARY", "RENT"].repeat(2));
-}
-
-#[test]
-fn payout_keeps_its_inherited_batch_and_repeats_its_lost_batch() {
-    let mut first = start_validator();
-    let shell = Shell::new(&first);
-    let write_rows = |name: &str, row_count| {
-        let rows = String::from_iter((0..row_count).map(|index| format!("2,5,EUR,P-{index}\n")));
-        std::fs::write(shell.directory.join(name), format!("wallet,amount,asset,payment_id\n{rows}"))
-            .unwrap();
-    };
-    write_rows("pay.csv", 4);
+    let transfers = [(2, "ALPHA"), (4, "CHARLIE"), (9, "LATER")]
+        .map(|(amount, id)| format!("{} --payment-id {id}", format_transfer(amount, id)));
+    shell.write_payout("pay.csv", &["ALPHA", "BRAVO"]);
     shell.run_json("payout pay.csv");
     let directory = write_early_successor(&mut first, "second");
-    write_rows("pay.csv", 9);
-    write_rows("copy.csv", 9);
-    shell.run_json("payout pay.csv");
+    shell.write_payout("pay.csv", &["ALPHA", "BRAVO", "CHARLIE", "DELTA"]);
+    shell.run_json("payout pay.csv --amend");
+    transfers.iter().for_each(|transfer| _ = shell.run_json(transfer));
     first.cluster.kill_all().unwrap();
-    let _second = first.start_successor("second");
-    let archive = SealedArchive::start(&directory, &directory, &[]).unwrap();
-    let shell = shell.with_archives(&[&archive.address]);
-    for (arguments, expected) in
-        [("pay.csv", [5, 4]), ("pay.csv", [0, 9]), ("copy.csv --state-dir empty", [0, 9])]
-    {
-        let summary = shell.run_json(&format!("payout {arguments} --trust-old-archive"));
-        assert_eq!([&summary["paid"], &summary["already_paid"]], expected);
-    }
-    assert_eq!(shell.run_json("statement --asset EUR")["debits"], "45.00");
-}
-
-#[test]
-fn unfinished_payout_reports_the_repetitions_on_both_chains_once() {
-    let mut first = start_validator();
-    let shell = Shell::new(&first);
-    let repeat_row = |shell: &Shell, amount, reference| {
-        shell.run_json(&format!(
-            "transfer --to 2 --asset EUR --amount {amount} --reference {reference} --state-dir other"
-        ))
-    };
-    // A complete payout compares no row with a later payment.
-    shell.write_payout("pay.csv", &["RENT"]);
-    shell.run_json("payout pay.csv");
-    shell.write_payout("pay.csv", &["RENT", "SALARY", "BONUS"]);
-    shell.interrupt_command("payout pay.csv");
-    repeat_row(&shell, 2, "RENT");
-    repeat_row(&shell, 3, "SALARY");
-    let directory = write_successor(&mut first, "second");
-    let _second = first.start_successor("second");
-    let archive = SealedArchive::start(&directory, &directory, &[]).unwrap();
-    let shell = shell.with_archives(&[&archive.address]);
-    repeat_row(&shell, 4, "BONUS");
-    shell.assert_failure("payout pay.csv", "2 rows that this payout paid may be paid twice");
-    assert_eq!(shell.run_json("payout pay.csv")["already_paid"], 3);
-}
-
-/// Interrupts a payout whose line 2 pays 2 EUR with the reference `RENT`, runs `command` as another payer, and recovers
-/// the chain. Calls `check_successor` with a shell that lists the old archive, and the report of `command`.
-fn recover_unfinished_payout(command: &str, check_successor: impl FnOnce(Shell, Value)) {
-    let mut first = start_validator();
-    let shell = Shell::new(&first);
-    shell.write_payout("pay.csv", &["RENT"]);
-    shell.interrupt_command("payout pay.csv");
-    let report = shell.run_json(&format!("{command} --to 2 --asset EUR --amount 2 --state-dir other"));
-    let directory = write_successor(&mut first, "second");
-    let _second = first.start_successor("second");
-    let archive = SealedArchive::start(&directory, &directory, &[]).unwrap();
-    check_successor(shell.with_archives(&[&archive.address]), report);
-}
-
-/// Runs that payout again twice. Only the first run must report a double payment, of line 2 alone, with `expected`.
-#[track_caller]
-fn assert_reported_once(shell: &Shell, expected: &str) {
-    let output = shell.build_command("payout pay.csv --trust-old-archive").output().unwrap();
-    let message = String::from_utf8(output.stderr).unwrap();
-    let reports = Vec::from_iter(message.lines().filter_map(|line| line.strip_prefix("May be paid twice: ")));
-    assert!(
-        !output.status.success()
-            && matches!(reports[..], [report] if report.starts_with("line 2:") && report.contains(expected)),
-        "{message}"
-    );
-    assert_no_report(shell);
-}
-
-/// Runs that payout again. It must succeed without a warning about its comparison.
-#[track_caller]
-fn assert_no_report(shell: &Shell) {
-    let output = shell.build_command("payout pay.csv --trust-old-archive").output().unwrap();
-    let message = String::from_utf8(output.stderr).unwrap();
-    assert!(output.status.success() && !message.contains(COMPARISON_WARNING), "{message}");
-}
-
-/// Runs `hold action` as the recipient of the hold that `report` has placed.
-fn close_hold(shell: &Shell, action: &str, report: &Value) {
-    shell.run_json(&format!(
-        "hold {action} --key wallets/bob.json --from 1 --id {}",
-        report["record"]["nonce"]
-    ));
-}
-
-#[test]
-fn rerun_after_a_recovery_reports_no_unrelated_capture() {
-    recover_unfinished_payout("hold place --expires-in 1h --reference HOTEL", |shell, report| {
-        close_hold(&shell, "capture", &report);
-        assert_no_report(&shell);
-    });
-}
-
-#[test]
-fn rerun_after_a_recovery_reports_a_capture_with_the_reference_of_its_hold() {
-    recover_unfinished_payout("hold place --expires-in 1h --reference RENT", |shell, report| {
-        close_hold(&shell, "capture", &report);
-        assert_reported_once(&shell, r#"with reference "RENT" by transaction"#);
-    });
-}
-
-#[test]
-fn rerun_after_a_recovery_reports_a_live_hold() {
-    recover_unfinished_payout("hold place --expires-in 1h --reference RENT", |shell, _| {
-        assert_reported_once(&shell, "held for capture");
-    });
-}
-
-#[test]
-fn rerun_after_a_recovery_reports_no_voided_hold() {
-    recover_unfinished_payout("hold place --expires-in 1h --reference RENT", |shell, report| {
-        close_hold(&shell, "void", &report);
-        assert_no_report(&shell);
-    });
-}
-
-#[test]
-fn rerun_after_a_recovery_reports_neither_a_confirmed_hold_nor_the_capture_of_another_id() {
-    let mut first = start_validator();
-    let shell = Shell::new(&first);
-    let place_hold = |arguments: &str| {
-        shell
-            .run_json(&format!("hold place --to 2 --asset EUR --expires-in 1h --state-dir other {arguments}"))
-    };
-    place_hold("--amount 2 --reference RENT");
-    let text = "wallet,amount,asset,reference,payment_id\n2,2,EUR,RENT,P-1\n";
-    std::fs::write(shell.directory.join("pay.csv"), text).unwrap();
-    shell.interrupt_command("payout pay.csv --pay-again");
-    let report = place_hold("--amount 9 --reference id=P-2");
-    let directory = write_successor(&mut first, "second");
-    let _second = first.start_successor("second");
-    let archive = SealedArchive::start(&directory, &directory, &[]).unwrap();
-    let shell = shell.with_archives(&[&archive.address]);
-    shell.interrupt_command("payout pay.csv");
-    // The next run compares only this chain.
-    close_hold(&shell, "capture", &report);
-    assert_no_report(&shell);
-}
-
-#[test]
-fn run_that_fails_in_an_archive_outage_leaves_the_comparison_to_the_next() {
-    recover_unfinished_payout("transfer --reference RENT", |shell, _| {
-        let refuse_history = |_: &str, request: &mut Value| {
-            let error = mesa_client::api::RpcError::new(ErrorCode::Forbidden, "the history is withheld");
-            (request["method"] == "getHistory")
-                .then(|| serde_json::json!({"jsonrpc": "2.0", "id": request["id"], "error": error}))
-        };
-        let proxy = Proxy::start(shell.old_archives.as_ref().unwrap(), None);
-        proxy.set_faults(proxy::Faults { intercept_request: Some(refuse_history), ..Default::default() });
-        // The search for the unpaid row needs the archive too, so the run fails.
-        shell.write_payout("pay.csv", &["RENT", "SALARY"]);
-        shell.with_archives(&[&proxy.address]).assert_failure("payout pay.csv", "the history is withheld");
-        assert_reported_once(&shell, "paid at");
-    });
-}
-
-#[test]
-fn run_that_completes_without_the_archive_leaves_the_comparison_to_the_next() {
-    recover_unfinished_payout("transfer --reference RENT", |shell, _| {
-        shell.run_json("payout pay.csv --dry-run");
-        // Line 3 matches that transfer too, but is confirmed against it.
-        let text = "wallet,amount,asset,reference\n2,2,EUR,RENT\n2,2,EUR,RENT\n";
-        std::fs::write(shell.directory.join("pay.csv"), text).unwrap();
-        let mut command = shell.build_command("payout pay.csv --pay-again=3");
-        let output = command.env_remove("MESA_OLD_ARCHIVE").output().unwrap();
-        let message = String::from_utf8(output.stderr).unwrap();
-        assert!(output.status.success() && message.contains(COMPARISON_WARNING), "{message}");
-        assert_reported_once(&shell, "paid at");
-    });
-}
-
-/// Interrupts a payout of `RENT`, and repeats that row and `SALARY` as another payer. After a recovery, calls `run_payout`
-/// without an archive. Returns the output of the payout's run after a second recovery.
-fn rerun_after_two_recoveries(run_payout: impl FnOnce(&Shell)) -> std::process::Output {
-    let mut first = start_validator();
-    let shell = Shell::new(&first);
-    shell.write_payout("pay.csv", &["RENT"]);
-    shell.interrupt_command("payout pay.csv");
-    shell.write_payout("other.csv", &["RENT", "SALARY"]);
-    shell.run_json("payout other.csv --state-dir other --pay-again");
-    let directory = write_successor(&mut first, "second");
     let mut second = first.start_successor("second");
-    let first_archive = SealedArchive::start(&directory, &directory, &[]).unwrap();
-    shell.with_archives(&[&first_archive.address]).run_json("payout pay.csv --dry-run");
-    run_payout(&shell);
-    let directory = write_successor(&mut second, "third");
+    let summary = shell.run_json("payout pay.csv --amend --state-dir empty");
+    assert_eq!([&summary["paid"], &summary["already_paid"]], [2, 2]);
+    assert_eq!(
+        transfers.each_ref().map(|transfer| shell.run_json(transfer)["is_repeated"].take()),
+        [true, true, false]
+    );
+
+    // The records that the first chain has evicted are only in its archive.
+    shell.run_json("payment log --records 0");
+    let third_directory = write_successor(&mut second, "third");
     let _third = second.start_successor("third");
-    let second_archive = SealedArchive::start(&directory, &directory, &[]).unwrap();
-    let shell = shell.with_archives(&[&first_archive.address, &second_archive.address]);
-    shell.build_command("payout pay.csv --trust-old-archive").output().unwrap()
+    shell.assert_failure(&format!("{} --state-dir new", transfers[0]), "history_unavailable");
+    let archives = [directory, third_directory]
+        .map(|directory| SealedArchive::start(&directory, &directory, &[]).unwrap());
+    let shell = shell.with_archives(&[&archives[0].address, &archives[1].address]);
+    shell.assert_failure("payout pay.csv --state-dir new", "every row was already paid");
+    assert_eq!(shell.run_json(&transfers[2])["is_repeated"], true);
+    assert_eq!(
+        list_references(&shell.run_json("statement --asset EUR")),
+        ["ALPHA", "BRAVO", "CHARLIE", "DELTA", "LATER"]
+    );
 }
 
+/// The recovery keeps an earlier release's payment, and loses its import.
 #[test]
-fn second_recovery_reports_no_row_that_is_confirmed_against_the_first_chain() {
-    let output = rerun_after_two_recoveries(|shell| {
-        shell.write_payout("pay.csv", &["RENT", "SALARY"]);
-        shell.interrupt_command("payout pay.csv --pay-again=3");
-    });
-    let message = String::from_utf8(output.stderr).unwrap();
-    assert!(output.status.success() && message.contains(COMPARISON_WARNING), "{message}");
-}
-
-#[test]
-#[should_panic(expected = "the repetition on the first chain is not reported")]
-fn known_issue_second_recovery_ends_a_postponed_comparison() {
-    let output = rerun_after_two_recoveries(|shell| _ = shell.run_json("payout pay.csv"));
-    let message = String::from_utf8(output.stderr).unwrap();
-    if !message.contains("May be paid twice: line 2") {
-        assert!(output.status.success() && message.contains(COMPARISON_WARNING), "{message}");
-        panic!("the repetition on the first chain is not reported");
-    }
-}
-
-/// Inherits the journal of that payout as release 0.4.0 does, and returns the path of the ended chain's journal.
-fn inherit_without_comparison(shell: &Shell) -> PathBuf {
-    shell.run_json("payout pay.csv --dry-run");
-    remove_comparison_records(shell)
-}
-
-/// Removes the records that release 0.4.0 omits from the inherited journal. Returns the path of the ended chain's journal.
-fn remove_comparison_records(shell: &Shell) -> PathBuf {
-    let list_paths = |path: PathBuf| std::fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
-    let (new_journals, old_journals): (Vec<_>, Vec<_>) = list_paths(shell.directory.join("state"))
-        .filter(|path| path.is_dir())
-        .flat_map(list_paths)
-        .filter_map(|path| Some((std::fs::read_to_string(&path).ok()?, path)))
-        .filter(|(text, _)| text.contains("pay.csv"))
-        .partition(|(text, _)| text.contains(r#"{"inherited":"#));
-    let (text, path) = &new_journals[0];
-    let is_comparison =
-        |line: &&str| line.starts_with(r#"{"inherited_comparison":"#) || line.contains(r#""compared"#);
-    let lines = text.split_inclusive('\n').filter(|line| !is_comparison(line));
-    std::fs::write(path, String::from_iter(lines)).unwrap();
-    old_journals[0].1.clone()
-}
-
-#[test]
-fn journal_inherited_by_release_0_4_0_is_compared() {
-    recover_unfinished_payout("transfer --reference RENT", |shell, _| {
-        inherit_without_comparison(&shell);
-        assert_reported_once(&shell, "paid at");
-    });
-}
-
-#[test]
-#[should_panic(expected = "the repetition before the run of 0.4.0 is not reported")]
-fn known_issue_run_of_release_0_4_0_on_the_successor_hides_a_repetition() {
-    recover_unfinished_payout("transfer --reference HOTEL", |shell, _| {
-        let options = "--reference RENT --state-dir other --commitment finalized";
-        shell.run_json(&format!("transfer --to 2 --asset EUR --amount 2 {options}"));
-        // Release 0.4.0 neither makes this report nor records it.
-        shell.assert_failure("payout pay.csv --trust-old-archive", "May be paid twice: line 2");
-        shell.write_payout("pay.csv", &["RENT", "SALARY"]);
-        shell.interrupt_command("payout pay.csv --trust-old-archive");
-        remove_comparison_records(&shell);
-        let output = shell.build_command("payout pay.csv --trust-old-archive").output().unwrap();
-        let message = String::from_utf8(output.stderr).unwrap();
-        if !message.contains("May be paid twice: line 2") {
-            assert!(output.status.success(), "{message}");
-            panic!("the repetition before the run of 0.4.0 is not reported");
-        }
-    });
-}
-
-#[test]
-fn journal_inherited_by_release_0_4_0_warns_without_the_ended_chains_journal() {
-    recover_unfinished_payout("transfer --reference RENT", |shell, _| {
-        std::fs::remove_file(inherit_without_comparison(&shell)).unwrap();
-        let output = shell.build_command("payout pay.csv").output().unwrap();
-        let message = String::from_utf8(output.stderr).unwrap();
-        assert!(output.status.success() && message.contains(COMPARISON_WARNING), "{message}");
-        assert_no_report(&shell);
-    });
+fn import_is_repeated_after_a_recovery() {
+    let mut first = start_validator();
+    let shell = Shell::new(&first);
+    let chain_id = first.cluster.get_directory().read_genesis().unwrap().compute_chain_id();
+    let record = shell.run_json(&format_transfer(2, "id=RENT"))["record"].take();
+    let payment = serde_json::json!({"wallet": 2, "asset": 1, "amount": 200, "reference": "id=RENT"});
+    let row = serde_json::json!({"payment": payment, "occurrence": 0, "payment_id": "RENT"});
+    let header = serde_json::json!({"header": {"version": 3, "payout_id": "may"}});
+    let signed =
+        serde_json::json!({"signed": [{"transaction": record["transaction"], "row": row, "ending": null}]});
+    std::fs::write(
+        shell.directory.join(format!("state/{chain_id}/1.0.pending")),
+        format!("{header}\n{signed}\n"),
+    )
+    .unwrap();
+    std::fs::write(shell.directory.join("pay.csv"), "wallet,amount,asset,payment_id\n2,2,EUR,RENT\n")
+        .unwrap();
+    let directory = write_early_successor(&mut first, "second");
+    shell.assert_failure("payout pay.csv --id may", "every row was already paid");
+    first.cluster.kill_all().unwrap();
+    let _second = first.start_successor("second");
+    shell.assert_failure("payout pay.csv --id may", "--old-archive");
+    let archive = SealedArchive::start(&directory, &directory, &[]).unwrap();
+    shell
+        .with_archives(&[&archive.address])
+        .assert_failure("payout pay.csv --id may", "every row was already paid");
+    assert_eq!(shell.run_json("balance --asset EUR")["accounts"][0]["balance"], "999998.00");
 }
 
 #[test]
@@ -866,41 +619,4 @@ fn an_archive_ends_at_the_block_that_the_successor_names() {
     assert!(report.contains(&format!("Finalized height: {}", last_block.height)), "{report}");
     // A request for a slot after the last block would time out.
     assert!(report.contains(", 0 requests unanswered"), "{report}");
-}
-
-#[test]
-fn payout_matches_ids_and_holds_across_a_recovery() {
-    let mut first = start_validator();
-    let shell = Shell::new(&first);
-    let capture = "hold capture --key wallets/bob.json --from 1";
-    for reference in ["ORDER", "id=HELD"] {
-        shell.run_json(&format!(
-            "hold place --to 2 --asset EUR --amount 100 --expires-in 1h --reference {reference}"
-        ));
-    }
-    shell.run_json(&format!("{capture} --id 0 --amount 40 --keep-remainder"));
-    shell.run_json(&format_transfer(7, "id=PAID"));
-    first.wait_for_blocks(0, CONFIRMATION_DISTANCE);
-    let directory = write_successor(&mut first, "second");
-    let _second = first.start_successor("second");
-    let archive = SealedArchive::start(&directory, &directory, &[]).unwrap();
-    let shell = shell.with_archives(&[&archive.address]);
-    for arguments in [
-        &format!("{capture} --id 0 --amount 60"),
-        &format!("{capture} --id 1 --amount 70"),
-        "asset create GBP --decimals 2 --key wallets/operator.json",
-        "wallet open-account GBP",
-        "wallet open-account GBP --key wallets/bob.json",
-        "asset mint --asset GBP --amount 500 --to 1 --key wallets/operator.json",
-    ] {
-        shell.run_json(arguments);
-    }
-    for (text, expected) in [
-        ("reference\n2,100,EUR,ORDER", "already shows 1 of the 1"),
-        ("payment_id\n2,85,GBP,PAID", "which has its payment_id and other terms"),
-        ("payment_id\n2,85,EUR,HELD", "which has its payment_id and other terms"),
-    ] {
-        std::fs::write(shell.directory.join("pay.csv"), format!("wallet,amount,asset,{text}\n")).unwrap();
-        shell.assert_failure("payout pay.csv --trust-old-archive", expected);
-    }
 }

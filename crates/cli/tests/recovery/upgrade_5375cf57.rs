@@ -51,9 +51,8 @@ fn the_interrupted_commands_and_the_export_of_5375cf57_resume() {
     let mut cursor = fixture.read_json("postings.cursor");
     cursor["output_inode"] = json!(fixture.get_path("postings.jsonl").metadata().unwrap().ino());
     std::fs::write(fixture.get_path("postings.cursor"), cursor.to_string()).unwrap();
-    NODES.iter().for_each(|(node, _)| fixture.start_node(node));
+    fixture.activate_latest_rules(NODES);
     assert_gateway_answers(&mut fixture);
-    fixture.wait_until_status(GATEWAY_PORT_OFFSET, |status| status["node"]["condition"]["state"] == "ready");
 
     let rpc = format!("--rpc 127.0.0.1:{}", fixture.ports.base_port + GATEWAY_PORT_OFFSET);
     for (wallet, command) in [

@@ -45,7 +45,7 @@ fn addresses_name_wallets_in_every_command() {
     assert!(shell.read_file("pay.result.csv").contains(&bob));
     // The id names the same row, so it is not paid again.
     shell.write_file("pay.csv", "wallet,amount,asset\n2,20,EUR\n");
-    assert_eq!(shell.run_json("payout pay.csv --key alice")["already_paid"], 1);
+    crate::payouts::run_paid_payout(&shell, "payout pay.csv --key alice");
     assert_eq!(shell.read_balance(&bob, "EUR"), "1000032.00");
     assert_eq!(shell.run_json("history alice --asset EUR")["rows"][0]["counterparty_address"], bob);
 

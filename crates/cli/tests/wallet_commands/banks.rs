@@ -20,7 +20,7 @@ fn manual_runs_from_top_to_bottom() {
 #[test]
 fn sponsor_pays_only_the_fees_of_a_customer_without_funds() {
     let shell = Shell::start(1);
-    shell.write_file("rows.csv", "wallet,amount,asset\n2,1,EUR\n2,2,EUR\n");
+    shell.write_file("rows.csv", "wallet,amount,asset\n2,3,EUR\n");
     for command in [
         "keygen dave.json",
         "wallet open --key alice --new-key dave.json",
@@ -48,7 +48,7 @@ fn sponsor_pays_only_the_fees_of_a_customer_without_funds() {
     }
     shell.run_text("draft sponsor hold.json --key carol");
     assert_eq!(shell.run_json("draft submit hold.json")["record"]["sponsor"], 3);
-    shell.run_text("hold capture --key bob --from 4 --id 3");
+    shell.run_text("hold capture --key bob --from 4 --id 1");
 
     assert_eq!(
         shell.run_json(&format!("transaction --reference {UUID}"))["items"].as_array().unwrap().len(),
@@ -58,7 +58,8 @@ fn sponsor_pays_only_the_fees_of_a_customer_without_funds() {
         shell.run_text("statement 4 --asset EUR").contains(&format!(",capture_hold,2,{UUID},-7.00,40.00,"))
     );
     assert_eq!(shell.run_json("statement 4")["row_count"], 0);
-    assert_eq!(shell.run_text("statement carol").matches(",fee,4,").count(), 4);
+    // The account, the hold, the payout's row and its two records, and the log, which opens without pages.
+    assert_eq!(shell.run_text("statement carol").matches(",fee,4,").count(), 7);
     assert_eq!(shell.run_json("wallet show carol")["nonce"], 0);
 }
 

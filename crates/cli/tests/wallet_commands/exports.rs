@@ -112,8 +112,7 @@ fn statement_of_batches_succeeds_after_two_timeouts() {
 /// Reads the statement of a payout at 256 kbit/s, and returns the parameters of its `getHistory` requests.
 fn check_statement_on_slow_link(row_count: usize, payout_option: &str) -> Vec<Value> {
     let shell = Shell::start(1);
-    let rows = Vec::from_iter((0..row_count).map(|index| format!("2,0.01,EUR,INV-{index}\n")));
-    shell.write_file("list.csv", format!("wallet,amount,asset,reference\n{}", rows.concat()));
+    crate::payouts::write_invoices(&shell, "list.csv", row_count);
     shell.run_text(&format!("payout list.csv --key alice {payout_option}"));
     let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
     let arguments = format!("statement alice --asset EUR --rpc {}", proxy.address);
@@ -128,8 +127,7 @@ fn check_statement_on_slow_link(row_count: usize, payout_option: &str) -> Vec<Va
 #[test]
 fn long_payout_succeeds_on_a_slow_link() {
     let shell = Shell::start(1);
-    let rows = Vec::from_iter((0..1000).map(|index| format!("2,0.01,EUR,INV-{index}\n")));
-    shell.write_file("list.csv", format!("wallet,amount,asset,reference\n{}", rows.concat()));
+    crate::payouts::write_invoices(&shell, "list.csv", 1000);
     let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
     proxy.set_faults(Faults { delay_per_byte: Duration::from_secs(1) / 64_000, ..Faults::default() });
     let summary =

@@ -78,40 +78,6 @@ fn remove_bytes(record: &mut Value) {
     (record["wallet"], record["nonce"]) = (Value::Null, Value::Null);
 }
 
-#[test]
-fn payout_ignores_a_reference_without_the_transactions_bytes() {
-    let network = FaultyNetwork::start_public();
-    network.send_settlement("--leg alice,bob,50,EUR");
-    network.shell.write_file("rows.csv", "wallet,amount,asset,reference\n2,50,EUR,INV-1\n");
-    network.proxy.alter_values("getHistory", |page| {
-        for record in page["items"].as_array_mut().unwrap() {
-            remove_bytes(record);
-            record["creditReferences"] = json!(["OTHER"]);
-        }
-    });
-    let report = network.shell.run_json(&network.add_addresses("payout rows.csv --key alice --skip-paid"));
-    assert_eq!(report["already_paid"], 1);
-    assert_eq!(network.shell.read_balance("bob", "EUR"), "1000050.00");
-}
-
-#[test]
-fn payout_keeps_a_leg_that_only_other_nodes_list() {
-    let network = FaultyNetwork::start_public();
-    network.send_settlement("--leg bob,alice,50,EUR --leg alice,carol,50,EUR --leg alice,carol,9,USD");
-    network.shell.write_file("rows.csv", "wallet,amount,asset,reference\n3,50,EUR,INV-1\n3,9,USD,INV-1\n");
-    let omit_eur_history = |_: &str, request: &mut Value| {
-        (request["method"] == "getHistory" && request["params"]["account"] == ALICE_EUR.0).then(|| {
-            let context = json!({"slot": u32::MAX, "height": u32::MAX, "commitment": "finalized"});
-            let result = json!({"context": context, "value": {"items": [], "nextCursor": null}});
-            json!({"jsonrpc": "2.0", "id": request["id"], "result": result})
-        })
-    };
-    network.proxy.set_faults(Faults { intercept_request: Some(omit_eur_history), ..Faults::default() });
-    let report = network.shell.run_json(&network.add_addresses("payout rows.csv --key alice --skip-paid"));
-    assert_eq!(report["already_paid"], 2);
-    assert_eq!(network.shell.read_balance("carol", "EUR"), "1000050.00");
-}
-
 /// Without a fee, a mint has only a credit, like a block receipt.
 #[test]
 fn transaction_does_not_pass_as_a_block_receipt() {
@@ -239,15 +205,18 @@ fn stake_counts_in_the_latest_set_of_any_listed_node() {
 fn relay_does_not_count_as_the_validator_that_it_asks() {
     let network = FaultyNetwork::start_public();
     network.send_settlement("--leg bob,alice,50,EUR --leg alice,carol,50,EUR");
-    network.shell.write_file("rows.csv", "wallet,amount,asset,reference\n3,50,EUR,INV-1\n");
+    network.shell.run_text("payment cancel INV-1 --key alice");
     let relay = Proxy::start(&network.addresses[1], None);
     let addresses = [&network.proxy.address, &relay.address];
     for signing in [Signing::Relayed, Signing::Removed, Signing::UnsignedRelease] {
-        let alteration = Some(("getHistory", (|page| page["items"] = json!([])) as crate::proxy::Alteration));
-        network.proxy.set_faults(Faults { alteration, ..Faults::default() });
-        relay.set_faults(Faults { alteration, signing, ..Faults::default() });
-        let command = format!("payout rows.csv --key alice --rpc {},{}", addresses[0], addresses[1]);
+        let set_alteration = |method, alter: crate::proxy::Alteration| {
+            network.proxy.alter_values(method, alter);
+            relay.set_faults(Faults { alteration: Some((method, alter)), signing, ..Faults::default() });
+        };
+        set_alteration("getPayments", |items| items[0]["record"]["code"] = json!("applied"));
+        let command = format!("payment status INV-1 --key alice --rpc {},{}", addresses[0], addresses[1]);
         network.shell.assert_failure(&command, "1 of the listed validators confirm it, expected 2");
+        set_alteration("getHistory", |page| page["items"] = json!([]));
         Runtime::new().unwrap().block_on(async {
             let client = Client::connect(&addresses, ClientOptions::default()).await.unwrap();
             let method = mesa_api::methods::GetHistory {
@@ -279,17 +248,6 @@ fn validator_of_a_release_without_signed_responses_needs_trust() {
 }
 
 #[test]
-fn second_node_reveals_a_payment_that_a_trusted_node_omits() {
-    let network = FaultyNetwork::start_public();
-    network.send_settlement("--leg bob,alice,50,EUR --leg alice,carol,50,EUR");
-    network.shell.write_file("rows.csv", "wallet,amount,asset,reference\n3,50,EUR,INV-1\n");
-    network.proxy.alter_values("getHistory", |page| page["items"] = json!([]));
-    let addresses = network.addresses[..2].join(",");
-    let command = format!("payout rows.csv --key alice --skip-paid --trust-node --rpc {addresses}");
-    assert_eq!(network.shell.run_json(&command)["already_paid"], 1);
-}
-
-#[test]
 fn commands_use_other_nodes_after_a_wrong_account() {
     let network = FaultyNetwork::start_public();
     let alterations: [crate::proxy::Alteration; 3] = [
@@ -302,7 +260,7 @@ fn commands_use_other_nodes_after_a_wrong_account() {
         network.shell.write_file("rows.csv", format!("wallet,amount,asset,reference\n2,1,EUR,INV-{index}\n"));
         for command in [
             "hold place --key alice --to bob --asset EUR --amount 1 --expires-in 1h",
-            &format!("hold capture --key bob --from alice --id {}", 3 * index),
+            &format!("hold capture --key bob --from alice --id {}", 2 * index),
             "transfer --key alice --to bob --asset EUR --amount 1",
             &format!("payout rows.csv --key alice --id {index}"),
         ] {
@@ -393,7 +351,7 @@ fn wallet_opens_with_a_proven_nonce_key_and_fee_account() {
     for (nonce, alteration) in (0..).zip(alterations) {
         network.proxy.alter_values("getWallet", alteration);
         Runtime::new().unwrap().block_on(async {
-            let mut wallet = network.open_wallet().await.copy_with_chain_nonce().await.unwrap();
+            let mut wallet = network.open_wallet().await;
             let transactions = wallet.sign_instructions([build_transfer(5)]).await.unwrap();
             let Envelope { nonce: actual, fee_account, .. } = transactions[0].envelope;
             assert_eq!((actual, fee_account), (nonce, AccountId(3)));
@@ -580,14 +538,4 @@ fn verified_transaction_and_report_have_the_proven_payee_and_asset() {
             assert!(text.contains("credit 1000 ACME: wallet 3"), "{text}");
         }
     }
-}
-
-#[test]
-fn payout_searches_another_node_after_an_inconsistent_history() {
-    let network = FaultyNetwork::start_public();
-    network.shell.run_text("transfer --key alice --to bob --asset EUR --amount 50 --reference INV-1");
-    network.shell.write_file("rows.csv", "wallet,amount,asset,reference\n2,50,EUR,INV-1\n");
-    network.proxy.alter_values("getHistory", |page| page["items"] = json!([]));
-    let command = "payout rows.csv --key alice --skip-paid --state-dir other";
-    assert_eq!(network.shell.run_json(&network.add_addresses(command))["already_paid"], 1);
 }

@@ -39,19 +39,6 @@ fn capture_of_a_whole_hold_proves_its_amount() {
 }
 
 #[test]
-fn validator_cannot_hide_a_live_hold_from_a_payout() {
-    let (shell, proxy) = start_with_hold();
-    shell.write_file("pay.csv", "wallet,amount,asset,reference\n2,20,EUR,held\n");
-    let command = format!("payout pay.csv --key alice --rpc {}", proxy.address);
-    shell.assert_failure(&command, "held for capture");
-    proxy.alter_values("getHolds", |page| page["items"] = json!([]));
-    shell.assert_failure(&command, "held for capture");
-    shell.run_text("hold void --key bob --from alice --id 0");
-    shell.run_text(&command);
-    assert_eq!(shell.read_balance("bob", "EUR"), "1000020.00");
-}
-
-#[test]
 fn partial_capture_needs_no_history() {
     let (shell, proxy) = start_with_hold();
     proxy.set_faults(Faults {

@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use mesa_types::{AccountId, Instruction, Reference};
 use serde_json::{Value, json};
 
-use crate::payout_rows::interrupt_payout;
 use crate::proxy::{Alteration, Faults, Proxy};
 use crate::shell::Shell;
 
@@ -27,7 +26,7 @@ pub fn interrupt_command(shell: &Shell, arguments: &str) -> String {
 }
 
 /// Starts a proxy that reports the receipt of every nonce as pruned.
-pub fn start_pruned_proxy(shell: &Shell) -> Proxy {
+fn start_pruned_proxy(shell: &Shell) -> Proxy {
     let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
     let report_pruned_history: Alteration = |response| {
         response.as_object_mut().unwrap().remove("result");
@@ -135,27 +134,6 @@ fn cancelled_transfer_is_not_resolved_after_its_repetition() {
     assert_eq!(shell.read_balance("bob", "EUR"), "1000005.00");
 }
 
-#[test]
-fn cancelled_transfer_is_not_resolved_after_a_payout_of_the_equal_row() {
-    for (amount, report_count) in [(100, 0), (101, 1)] {
-        let shell = Shell::start(1);
-        interrupt_command(&shell, "transfer --key alice --to bob --amount 100 --asset EUR --reference INV-1");
-        shell.write_file("rows.csv", format!("wallet,amount,asset,reference\n2,{amount},EUR,INV-1\n"));
-        shell.run_text("payout rows.csv --key alice");
-        assert_eq!(shell.run_json("resolve --key alice").as_array().unwrap().len(), report_count);
-    }
-}
-
-#[test]
-fn expired_transfer_is_not_resolved_after_a_payout_of_the_equal_row() {
-    let shell = Shell::start(1);
-    interrupt_expired(&shell, &format!("{TRANSFER} --reference INV-1"));
-    shell.write_file("rows.csv", "wallet,amount,asset,reference\n2,5,EUR,INV-1\n");
-    shell.run_text("payout rows.csv --key alice");
-    assert_eq!(shell.run_json("resolve --key alice"), json!([]));
-    assert_eq!(shell.read_balance("bob", "EUR"), "1000005.00");
-}
-
 /// Interrupts the submission of `transfer`, and returns its transaction id once it has expired.
 fn interrupt_expired(shell: &Shell, transfer: &str) -> String {
     let draft = shell.run_json(&format!("{transfer} --draft first.json --draft-expires-in 0s"));
@@ -190,7 +168,7 @@ fn expired_capture_resolves_only_as_a_capture_with_its_reference_or_none() {
             "hold place --key bob --to alice --amount 100 --asset EUR --expires-in 1h {option}"
         ));
         interrupt_expired(&shell, "hold capture --key alice --from bob --id 0 --amount 40 --keep-remainder");
-        let (runtime, wallet) = crate::payouts::other_payers::open_wallet(&shell);
+        let (runtime, wallet) = crate::payment_ids::open_wallet(&shell);
         let (from, to) = (AccountId(7), AccountId(4));
         let reference = Reference::try_from_iter(reference.bytes()).unwrap();
         let capture = Instruction::CaptureHoldPart { from, to, hold_id: 0, amount: 4000, reference };
@@ -214,16 +192,6 @@ fn expired_transfer_and_its_interrupted_repetition_permit_one_payment() {
         );
         assert_eq!(shell.run_json("resolve --key alice"), json!([]));
     }
-}
-
-#[test]
-fn superseded_transfer_is_not_resolved_after_a_payout_of_the_equal_row() {
-    let shell = Shell::start(1);
-    interrupt_command(&shell, &format!("{TRANSFER} --reference INV-1"));
-    shell.run_text("wallet skip-nonce --key alice --state-dir other");
-    shell.write_file("rows.csv", "wallet,amount,asset,reference\n2,5,EUR,INV-1\n");
-    shell.run_text("payout rows.csv --key alice");
-    assert_eq!(shell.run_json("resolve --key alice"), json!([]));
 }
 
 #[test]
@@ -586,89 +554,6 @@ pub fn refuse_transfer(shell: &Shell) -> String {
     assert_eq!(report["status"], "refused");
     shell.run_text("transfer --key alice --to dave.json --amount 20");
     format!("resolve {} --key dave.json --cancel", report["id"].as_str().unwrap())
-}
-
-#[test]
-fn refused_transfer_resolves_as_the_equal_row_of_a_payout_with_its_nonce() {
-    for (rows, expected) in [
-        ("2,5,USD,INV-1", "applied"),
-        ("3,1,USD,A\n2,5,USD,INV-1", "applied"),
-        ("2,6,USD,INV-1", "superseded"),
-    ] {
-        let shell = Shell::start(1);
-        let resolve = refuse_transfer(&shell);
-        shell.write_file("rows.csv", format!("wallet,amount,asset,reference\n{rows}\n"));
-        shell.run_text("payout rows.csv --key dave.json");
-        assert_eq!(shell.run_json(&resolve)[0]["status"], expected, "{rows}");
-    }
-}
-
-#[test]
-fn refused_transfer_names_the_payout_whose_equal_row_has_a_later_nonce() {
-    let shell = Shell::start(1);
-    let resolve = refuse_transfer(&shell);
-    shell.run_text("transfer --key dave.json --to carol --amount 1 --state-dir other");
-    shell.write_file("rows.csv", "wallet,amount,asset,reference\n2,5,USD,INV-1\n");
-    shell.run_text("payout rows.csv --key dave.json --id wages");
-    shell.assert_failure(&resolve, "do not pay again, and go by the result of payout wages");
-    shell.assert_failure(&resolve, "has no record in the state directory");
-    assert_eq!(shell.run_json("resolve --key dave.json"), json!([]));
-}
-
-#[test]
-fn refused_transfer_resolves_as_the_equal_row_of_an_interrupted_payout() {
-    let shell = Shell::start(1);
-    let resolve = refuse_transfer(&shell);
-    shell.write_file("rows.csv", "wallet,amount,asset,reference\n2,5,USD,INV-1\n");
-    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
-    proxy.set_faults(Faults { dropped_method: Some("getReceiptProof"), ..Faults::default() });
-    let initial_balance = shell.read_balance("bob", "USD");
-    let payout = format!("payout rows.csv --key dave.json --pay-again --rpc {}", proxy.address);
-    let mut child = shell.build_command(&payout).spawn().unwrap();
-    while shell.read_balance("bob", "USD") == initial_balance {
-        assert_eq!(child.try_wait().unwrap(), None);
-    }
-    child.kill().unwrap();
-    child.wait().unwrap();
-    assert_eq!(shell.run_json(&resolve)[0]["status"], "applied");
-}
-
-#[test]
-fn reopened_transfer_names_the_payout_with_its_equal_row() {
-    assert_reopened_transfer_names_the_payout(true);
-    assert_reopened_transfer_names_the_payout(false);
-}
-
-fn assert_reopened_transfer_names_the_payout(is_resolved_by_id: bool) {
-    let shell = Shell::start(1);
-    let resolve = refuse_transfer(&shell);
-    shell.write_file("rows.csv", "wallet,amount,asset,reference\n2,5,USD,INV-1\n");
-    shell.run_text("transfer --key dave.json --to carol --amount 1 --state-dir other");
-    shell.run_text("payout rows.csv --key dave.json --id wages");
-    let proxy = start_pruned_proxy(&shell);
-    let transfer =
-        format!("transfer --key dave.json --to bob --amount 5 --reference INV-1 --rpc {}", proxy.address);
-    let command = if is_resolved_by_id { &resolve } else { "resolve --key dave.json" };
-    shell.assert_failure(&transfer, "could pay twice");
-    shell.assert_failure(command, "do not pay again, and go by the result of payout wages");
-    assert_eq!(shell.run_json("resolve --key dave.json"), json!([]));
-    // The transfer is resolved, so an equal one needs no history.
-    shell.run_text(&transfer);
-}
-
-#[test]
-fn refused_transfer_is_cancelled_and_names_the_payout_whose_equal_row_is_in_flight() {
-    let shell = Shell::start(1);
-    let resolve = refuse_transfer(&shell);
-    shell.write_file("rows.csv", "wallet,amount,asset,reference\n2,5,USD,INV-1\n");
-    let payout = "payout rows.csv --key dave.json --id wages";
-    interrupt_payout(&shell, payout);
-    let expected = "do not pay again, and go by the result of payout wages";
-    shell.assert_failure(resolve.trim_end_matches(" --cancel"), expected);
-    shell.assert_failure(&resolve, "has no record in the state directory");
-    assert_eq!(shell.read_balance("bob", "USD"), "1000000.00");
-    shell.run_text(payout);
-    assert_eq!(shell.read_balance("bob", "USD"), "1000005.00");
 }
 
 #[test]

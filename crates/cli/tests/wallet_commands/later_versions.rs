@@ -45,11 +45,9 @@ fn unknown_instructions_and_versions_are_postings() {
     let shell = Shell::start(1);
     shell.run_text("transfer --key alice --to bob --amount 5 --asset EUR --reference first");
     CHAIN_ID.set(serde_json::from_value(shell.run_json("status")["chainId"].take()).unwrap()).unwrap();
-    shell.write_file("pay.csv", "wallet,amount,asset,reference\n2,5,EUR,first\n");
     let proxy = Proxy::start(&shell.cluster.list_rpc_addresses()[0], None);
-    let [statement, history, payout] =
-        ["statement bob --asset EUR", "history bob --asset EUR", "payout pay.csv --key alice"]
-            .map(|command| format!("{command} --rpc {}", proxy.address));
+    let [statement, history] = ["statement bob --asset EUR", "history bob --asset EUR"]
+        .map(|command| format!("{command} --rpc {}", proxy.address));
     let alterations: [Alteration; 2] = [
         |page| alter_records(page, set_unknown_version),
         |page| alter_records(page, set_unknown_instruction),
@@ -59,8 +57,6 @@ fn unknown_instructions_and_versions_are_postings() {
         let summary = shell.run_json(&statement);
         assert_eq!([&summary["credits"], &summary["rows"][1]["type"]], ["5.00", "unknown"]);
         assert_eq!(shell.run_json(&history)["rows"][0]["reference"], "first");
-        shell.assert_failure(&format!("{payout} --skip-paid"), "upgrade mesa");
-        shell.assert_failure(&payout, "already shows 1 of the 1 unpaid rows");
     }
     proxy.alter_values("getHistory", |page| {
         alter_records(page, |record| {

@@ -16,7 +16,7 @@ mod holds;
 mod interruptions;
 mod later_versions;
 mod payees;
-mod payout_rows;
+mod payment_ids;
 mod payouts;
 mod postings;
 mod private_nodes;

@@ -40,7 +40,7 @@ fn id_of_a_foreign_wallet_is_paid_only_on_request() {
     }
     shell.write_file(
         "addresses.csv",
-        format!("wallet,address,amount,asset\n4,{address},20,USD\n{address},,30,USD\n"),
+        format!("wallet,address,amount,asset,payment_id\n4,{address},20,USD,A\n{address},,30,USD,B\n"),
     );
     shell.run_text("payout addresses.csv --key alice");
     let mut command = shell.build_command("transfer --key alice --to 4 --amount 100");

@@ -27,7 +27,7 @@ fn commands_use_their_keys_and_validators_confirm_what_has_no_proof() {
     shell.write_file("rows.csv", "wallet,amount,asset,reference\n2,1,USD,first\n3,2,USD,second\n");
     shell.run_text("payout rows.csv --key alice");
     shell.write_file("copy.csv", shell.read_file("rows.csv"));
-    shell.assert_failure("payout copy.csv --key alice --state-dir other", "already shows 2 of the 2");
+    shell.assert_failure("payout copy.csv --key alice --state-dir other", "pass --pay-again");
     assert_eq!(shell.read_balance("bob", "USD"), "1000013.50");
     assert!(shell.run_text("statement bob --asset USD").contains("rent"));
     let text = shell.run_text("transaction --reference rent --access-key alice");
@@ -183,7 +183,7 @@ fn gateway_of_a_cluster_follows_validators_that_listen_beyond_loopback() {
 
 /// The commands trust a local cluster's own addresses, but not those of proxies.
 #[test]
-fn validators_confirm_a_payouts_search_and_the_held_amount() {
+fn validators_confirm_a_payouts_records_and_the_held_amount() {
     let shell = start_private_network(4);
     let proxies =
         Vec::from_iter(shell.cluster.list_rpc_addresses().iter().map(|address| Proxy::start(address, None)));
@@ -193,7 +193,7 @@ fn validators_confirm_a_payouts_search_and_the_held_amount() {
         shell.write_file(name, "wallet,amount,asset,reference\n2,1,USD,first\n");
     }
     shell.run_text(&format!("payout rows.csv {options}"));
-    shell.assert_failure(&format!("payout copy.csv {options} --state-dir other"), "already shows 1 of the 1");
+    shell.assert_failure(&format!("payout copy.csv {options} --state-dir other"), "pass --pay-again");
 
     shell.run_text("hold place --key alice --to bob --amount 5 --expires-in 1h");
     // The delay gives the other validators a later block, for which they report only a past balance.

@@ -74,6 +74,8 @@ pub struct Faults {
     pub dropped_method: Option<&'static str>,
     /// No message reaches the client.
     pub is_frozen: bool,
+    /// From the submission with this number on, no message reaches the client, and unless the flag is set, none the validator.
+    pub last_submission: Option<(usize, bool)>,
     pub delay: Duration,
     /// A further delay for each byte of a message to the client.
     pub delay_per_byte: Duration,
@@ -133,6 +135,10 @@ impl Proxy {
         *self.faults.lock().unwrap() = faults;
     }
 
+    pub fn freeze_at_submission(&self, number: usize, is_delivered: bool) {
+        self.set_faults(Faults { last_submission: Some((number, is_delivered)), ..Faults::default() });
+    }
+
     pub fn alter_values(&self, method: &'static str, alter: Alteration) {
         self.set_faults(Faults { alteration: Some((method, alter)), ..Faults::default() });
     }
@@ -151,6 +157,8 @@ async fn relay_messages(
     let (mut sent_requests, mut delayed) = (HashMap::new(), std::collections::VecDeque::new());
     let identity = IDENTITIES.lock().unwrap().get(upstream).cloned();
     let get_faults = || *faults.lock().unwrap();
+    let count_submissions =
+        || requests.lock().unwrap().iter().filter(|request| request["method"] == "submitAndWait").count();
     loop {
         let due_time = delayed.front().map(|(time, _)| *time);
         tokio::select! {
@@ -165,7 +173,14 @@ async fn relay_messages(
                         }
                         requests.lock().unwrap().push(request.clone());
                         sent_requests.insert(request["id"].as_u64(), request.clone());
-                        if get_faults().dropped_method != request["method"].as_str() {
+                        let mut is_dropped = get_faults().dropped_method == request["method"].as_str();
+                        if let Some((number, is_delivered)) = get_faults().last_submission
+                            && count_submissions() >= number
+                        {
+                            faults.lock().unwrap().is_frozen = true;
+                            is_dropped |= !is_delivered;
+                        }
+                        if !is_dropped {
                             server.send(Message::Text(text)).await?;
                         }
                     }

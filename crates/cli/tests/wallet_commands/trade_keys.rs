@@ -288,19 +288,3 @@ async fn revocation_needs_no_fee_funds_and_each_transaction_of_the_key_ends_with
         "{resolutions:?}"
     );
 }
-
-#[test]
-fn payout_finds_earlier_payments_of_version_3_after_a_transaction_with_a_trade_nonce() {
-    let shell = Shell::start(1);
-    shell.run_text("keygen trading.json");
-    shell.run_text("wallet set-trade-key --key alice --new-key trading.json");
-    let report = shell.run_json("wallet skip-nonce --key trading.json");
-    assert_eq!(report["record"]["nonce"], FIRST_TRADE_NONCE);
-    let address = shell.run_json("wallet show bob")["address"].as_str().unwrap().to_owned();
-    shell.write_file("payout.csv", format!("wallet,amount,reference\n{address},1,a\n{address},2,b\n"));
-    shell.run_text("payout payout.csv --asset USD --key alice --transaction-version-3");
-    shell.run_text("wallet skip-nonce --key trading.json");
-    shell.write_file("copy.csv", shell.read_file("payout.csv"));
-    shell.assert_failure("payout copy.csv --asset USD --key alice --state-dir other", "--pay-again");
-    assert_eq!(shell.read_balance("bob", "USD"), "1000003.00");
-}

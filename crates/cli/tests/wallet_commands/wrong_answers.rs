@@ -190,7 +190,7 @@ fn payment_that_is_falsely_reported_as_unexecuted_applies_once() {
     shell.assert_failure("draft submit second.json", "applied in slot");
     shell.run_text("resolve --key alice --commitment confirmed");
 
-    shell.write_file("pay.csv", "wallet,amount,asset\n2,100,EUR\n2,200,EUR\n");
+    shell.write_file("pay.csv", "wallet,amount,asset\n2,300,EUR\n");
     shell.assert_failure(&add_proxy("payout pay.csv --key alice"), "refused");
     shell.run_text("payout pay.csv --key alice");
     assert_eq!(shell.read_balance("bob", "EUR"), "1000320.00");
@@ -236,24 +236,25 @@ fn payout_proves_every_paid_row() {
         let events = event_lists.filter_map(|result| result.pointer_mut("/receipt/events")?.as_array_mut());
         let is_last_row =
             |event: &&mut Value| event["amount"].as_str().is_some_and(|text| text.starts_with('4'));
-        if let Some(event) = events.flatten().last().filter(is_last_row) {
+        if let Some(event) = events.flatten().filter(|event| event["type"] == "credit").find(is_last_row) {
             event["balance"] = json!("500");
         }
     });
     for (asset, option) in [("EUR", "--single-transfers"), ("ACME", "")] {
-        shell.write_file(&format!("{asset}.csv"), "wallet,amount\n2,1\n2,2\n3,4\n");
-        let command = format!("payout {asset}.csv --asset {asset} --key alice {option}");
-        shell.assert_failure(&format!("{command} --rpc {}", proxy.address), "differs from the proven one");
-        let summary = shell.run_json(&command);
-        assert_eq!([&summary["paid"], &summary["already_paid"]], [0, 3], "{summary}");
+        shell.write_file(&format!("{asset}.csv"), "wallet,amount\n0,1\n2,2\n3,4\n");
+        let command =
+            format!("payout {asset}.csv --asset {asset} --key alice {option} --rpc {}", proxy.address);
+        // The altered receipts are not accepted, so the rows are sent again, and the ledger proves them paid.
+        crate::payouts::run_paid_payout(&shell, &command);
     }
+    assert_eq!(shell.read_balance("carol", "EUR"), "1000004.00");
 
     // If the block's receipts cannot be decoded, each row has its own proof.
-    shell.write_file("undecodable.csv", "wallet,amount,asset\n3,1,EUR\n3,2,EUR\n3,3,EUR\n");
+    crate::payouts::write_invoices(&shell, "undecodable.csv", 40);
     proxy.alter_values("getRawBlocks", |blocks| blocks[0]["receipts"] = json!("AAAA"));
     let summary = shell
         .run_json(&format!("payout undecodable.csv --key alice --single-transfers --rpc {}", proxy.address));
-    assert_eq!(summary["paid"], 3, "{summary}");
+    assert_eq!(summary["paid"], 40, "{summary}");
 }
 
 #[test]
@@ -266,7 +267,6 @@ fn wrong_reads_are_errors() {
     }
     shell.run_text("order deposit --key bob --amount 100 --asset ACME");
     shell.run_text("order replace --key bob --ask 1@10 --ask 1@11");
-    shell.write_file("pay.csv", "wallet,amount,asset,reference\n2,5,EUR,first\n");
     let (statement, inconsistent) = ("statement bob --asset EUR", "history is inconsistent");
     assert_detected(
         &shell,
@@ -282,7 +282,6 @@ fn wrong_reads_are_errors() {
                 |height| *height = json!(1),
                 "begins at height 1, but block 1 is dated",
             ),
-            ("payout pay.csv --key alice", "getHistory", |page| remove_items(page, "first"), inconsistent),
             ("history bob --asset EUR", "getHistory", |page| remove_items(page, "middle"), inconsistent),
             (
                 "history bob --asset EUR",
@@ -388,9 +387,11 @@ fn statement_finds_a_displaced_posting_more_than_a_page_beyond_either_bound() {
             .for_each(|record| record["timestampMs"] = json!(timestamp_ms));
     }
     let shell = start_with_median_times();
-    let rows: String = (0..2040).map(|index| format!("2,1,EUR,row {index:04}\n")).collect();
-    shell.write_file("pay.csv", format!("wallet,amount,asset,reference\n{rows}"));
-    shell.run_text("payout pay.csv --key alice");
+    let (runtime, wallet) = crate::payment_ids::open_wallet(&shell);
+    let transfers =
+        (0..2040).map(|index| crate::payment_ids::build_transfer(100, &format!("row {index:04}")));
+    let transactions = runtime.block_on(wallet.sign_instructions(transfers)).unwrap();
+    runtime.block_on(wallet.submit_transactions(&transactions, mesa_api::Commitment::Finalized)).unwrap();
     assert_detected(
         &shell,
         &[

@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use futures_util::future::try_join_all;
 use mesa_api::methods::GetSlot;
 use mesa_api::{Commitment, ReadOptions};
@@ -156,7 +157,7 @@ impl Wallet {
     pub async fn check_payment_support(&self) -> Result<(), ClientError> {
         let check_version = || async {
             let rules_version =
-                Box::pin(self.client.get_verified_rules_version(PAYMENT_ID_RULES_VERSION)).await?;
+                self.client.get_verified_rules_version(PAYMENT_ID_RULES_VERSION).boxed().await?;
             let is_supported = rules_version >= PAYMENT_ID_RULES_VERSION;
             is_supported.then_some(()).ok_or(ClientError::PaymentIdsUnsupported { rules_version })
         };
@@ -167,7 +168,7 @@ impl Wallet {
     pub async fn check_migration(&self) -> Result<(), ClientError> {
         self.check_payment_support().await?;
         let initial_version = self.client.get_genesis().genesis.get_initial_rules_version();
-        if self.payments.options.is_migrated || initial_version >= PAYMENT_ID_RULES_VERSION {
+        if initial_version >= PAYMENT_ID_RULES_VERSION {
             return Ok(());
         }
         let check_marker = || async {
@@ -185,7 +186,16 @@ impl Wallet {
                 false => Err(ClientError::MigrationRequired { wallet: self.id }),
             }
         };
-        Box::pin(self.payments.is_migrated.get_or_try_init(check_marker)).await.copied()
+        self.payments.is_migrated.get_or_try_init(check_marker).boxed().await.copied()
+    }
+
+    /// A key with a position is newer than the log, so no earlier release has paid it.
+    async fn check_chosen_keys(&self, keys: &[PaymentKey]) -> Result<(), ClientError> {
+        let is_new = |key: &PaymentKey| matches!(key.start, LogStart::Position(_));
+        match self.payments.options.is_migrated || keys.iter().all(is_new) {
+            true => Ok(()),
+            false => self.check_migration().await,
+        }
     }
 
     /// Whether the block of the wallet's first transaction has payment ids. It is `None` if that block is pruned.
@@ -251,9 +261,7 @@ impl Wallet {
     ) -> Result<Vec<PaymentOutcome>, ClientError> {
         let (keys, instructions): (Vec<_>, Vec<_>) = payments.into_iter().unzip();
         let operations = instructions.into_iter().map(build_payment).collect::<Result<_, _>>()?;
-        if keys.iter().any(|key| !matches!(key.start, LogStart::Position(_))) {
-            self.check_migration().await?;
-        }
+        self.check_chosen_keys(&keys).await?;
         self.run_operations(&keys, operations, passes_failures, commitment).await
     }
 
@@ -265,9 +273,7 @@ impl Wallet {
     ) -> Result<PaymentOutcome, ClientError> {
         let key = key.into();
         // An id that an earlier release has paid would be reported as cancelled.
-        if !matches!(key.start, LogStart::Position(_)) {
-            self.check_migration().await?;
-        }
+        self.check_chosen_keys(&[key]).await?;
         Ok(self.cancel_payments(&[key], commitment).await?.remove(0))
     }
 
@@ -288,7 +294,7 @@ impl Wallet {
     ) -> Result<Vec<PaymentOutcome>, ClientError> {
         let (keys, operations): (Vec<_>, _) =
             payments.into_iter().map(|(key, terms_hash)| (key, Operation::Import(terms_hash))).unzip();
-        Box::pin(self.run_operations(&keys, operations, true, commitment)).await
+        self.run_operations(&keys, operations, true, commitment).boxed().await
     }
 
     async fn run_operations(
@@ -321,14 +327,14 @@ impl Wallet {
     ) -> Result<Vec<Option<PaymentOutcome>>, ClientError> {
         let endpoints = self.client.get_endpoints();
         for _ in 1..endpoints.get_count() {
-            match Box::pin(self.run_calls(keys, None, false, commitment)).await {
+            match self.run_calls(keys, None, false, commitment).boxed().await {
                 Err(error) if error.is_contradiction() => {
                     endpoints.avoid_endpoint(endpoints.get_active_index())
                 }
                 result => return result,
             }
         }
-        Box::pin(self.run_calls(keys, None, false, commitment)).await
+        self.run_calls(keys, None, false, commitment).boxed().await
     }
 
     /// Without `operations`, it only reads.
@@ -351,7 +357,7 @@ impl Wallet {
                 let mut call = Call::new(self, start, ids, passes_failures);
                 if let LogStart::CreationTime(time_ms) = start {
                     let timeout = self.client.get_options().outcome_timeout;
-                    let check = tokio::time::timeout(timeout, Box::pin(self.check_creation_time(time_ms)));
+                    let check = tokio::time::timeout(timeout, self.check_creation_time(time_ms).boxed());
                     check.await.map_err(|_| ClientError::PaymentUnresolved {
                         id: keys[indexes[0]].id,
                         last_status: "no block has reached its creation time".into(),
@@ -359,7 +365,7 @@ impl Wallet {
                 }
                 match operations {
                     Some(operations) => call.run_operations(&operations).await?,
-                    None => Box::pin(call.read_outcomes()).await?,
+                    None => call.read_outcomes().boxed().await?,
                 }
                 if commitment == Commitment::Finalized && call.outcomes.iter().any(Option::is_some) {
                     self.wait_until_finalized(call.slot).await?;
@@ -374,10 +380,11 @@ impl Wallet {
         Ok(outcomes)
     }
 
-    async fn wait_until_finalized(&self, slot: Slot) -> Result<(), ClientError> {
+    /// Returns once a node reports `slot` as finalized. Concurrent calls share their reads.
+    pub async fn wait_until_finalized(&self, slot: Slot) -> Result<(), ClientError> {
         let mut finalized_slot = self.payments.finalized_slot.lock().await;
         if *finalized_slot < slot {
-            Box::pin(self.client.read(&GetSlot {}, ReadOptions::FINALIZED.with_min_slot(slot))).await?;
+            self.client.read(&GetSlot {}, ReadOptions::FINALIZED.with_min_slot(slot)).boxed().await?;
             *finalized_slot = slot;
         }
         Ok(())

@@ -14,7 +14,7 @@ use mesa_types::{
 };
 
 use super::Wallet;
-use super::client_fields::{add_client_fields, add_marker};
+use super::client_fields::add_salt_field;
 use crate::{ClientError, Draft, SignedTransaction, Signer, authorize_transactions};
 
 /// Those of an exit with seven guardians.
@@ -80,15 +80,12 @@ impl Wallet {
 
     /// Returns the fee that `instruction` would pay now. It signs nothing.
     pub async fn estimate_fee(&self, instruction: Instruction) -> Result<u64, ClientError> {
-        Ok(self
-            .build_body(0, self.estimate_expiry_slot().await?, instruction, Some(0), |_| true)
-            .envelope
-            .fee)
+        Ok(self.build_body(0, self.estimate_expiry_slot().await?, instruction, true, |_| true).envelope.fee)
     }
 
     /// Returns for how many transactions with `instruction` the fee payer has available funds.
     pub async fn count_affordable(&self, instruction: Instruction) -> Result<u64, ClientError> {
-        let body = self.build_body(0, self.estimate_expiry_slot().await?, instruction, Some(0), |_| true);
+        let body = self.build_body(0, self.estimate_expiry_slot().await?, instruction, true, |_| true);
         let Envelope { fee, fee_account: account, .. } = body.envelope;
         let funds = self.client.read(&GetBalance { account }, ReadOptions::CONFIRMED).await?.value;
         Ok(funds.balance.saturating_sub(funds.held).checked_div(fee).unwrap_or(u64::MAX))
@@ -106,7 +103,7 @@ impl Wallet {
         let chain_nonce = self.refresh_nonce(ReadOptions::CONFIRMED).await?.value;
         // The validator that answered may lag behind an outcome that another one reported.
         let nonce = chain_nonce.max(self.nonces.lock().get_outcome_nonce());
-        let body = self.build_body(nonce, expiry_slot, instruction, Some(0), |_| true);
+        let body = self.build_body(nonce, expiry_slot, instruction, true, |_| true);
         let mut draft = Draft::new(self.client.get_genesis().chain_id, body);
         for wallet in draft.list_missing_signers() {
             if let Some(key) = self.find_key(wallet) {
@@ -179,7 +176,7 @@ impl Wallet {
             true => Instruction::RevokeTradeKey { key: PublicKey::ZERO },
             false => Instruction::Noop,
         };
-        self.build_body(nonce, expiry_slot, instruction, None, has_key)
+        self.build_body(nonce, expiry_slot, instruction, false, has_key)
     }
 
     pub(super) fn compute_id(&self, body: &TransactionBody) -> TransactionId {
@@ -210,13 +207,12 @@ impl Wallet {
         Ok(transactions.collect())
     }
 
-    /// Without a `reserved_count`, the body has no salt either.
     pub(super) fn build_body(
         &self,
         nonce: u64,
         expiry_slot: Slot,
         instruction: Instruction,
-        reserved_count: Option<u16>,
+        has_salt: bool,
         is_included: impl Fn(&Cosigner) -> bool,
     ) -> TransactionBody {
         // A trade key and an unpaid exit must pay exactly the current minimum fee.
@@ -231,19 +227,22 @@ impl Wallet {
         let cosigners = self.iter_cosigners().filter(|cosigner| is_included(cosigner));
         let cosigners = ShortList::try_from_iter(cosigners.map(|cosigner| cosigner.wallet))
             .expect("add_cosigner limits the count");
-        let hold_fee =
-            if matches!(instruction, Instruction::PlaceHold { .. } | Instruction::ExtendHold { .. }) {
-                self.hold_fee
-            } else {
-                0
-            };
+        let hold_fee = if matches!(
+            instruction,
+            Instruction::PlaceHold { .. }
+                | Instruction::ExtendHold { .. }
+                | Instruction::PlaceTimedHold { .. }
+                | Instruction::ExtendTimedHold { .. }
+                | Instruction::RequestAcceptance { .. }
+        ) {
+            self.hold_fee
+        } else {
+            0
+        };
         let mut body = TransactionBody::new(envelope, cosigners, instruction);
         body.is_sponsored = sponsor.is_some();
-        if let Some(count) = reserved_count {
-            add_client_fields(&mut body, count, self.client.get_options().uses_transaction_version_3);
-            if let Some(marker) = self.marker {
-                add_marker(&mut body, marker);
-            }
+        if has_salt {
+            add_salt_field(&mut body, self.client.get_options().uses_transaction_version_3);
         }
         body.envelope.fee = body.compute_required_fee(LATEST_RULES_VERSION, min_fee).max(hold_fee);
         body

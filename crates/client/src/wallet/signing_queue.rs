@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::Wallet;
-use crate::failover::{RETRY_DELAY, compute_deadline};
+use crate::failover::compute_deadline;
 use crate::nonces::NonceTracker;
 use crate::{ClientError, SignedTransaction};
 
@@ -29,8 +29,6 @@ const MAX_COMBINED_COUNT: usize = 2_048;
 
 struct Request {
     instructions: Vec<Instruction>,
-    lifetime: Duration,
-    reserved_count: u16,
     result: Mutex<Option<Result<Vec<SignedTransaction>, ClientError>>>,
     nonces: Arc<Mutex<NonceTracker>>,
 }
@@ -55,15 +53,15 @@ pub(super) struct SigningQueue {
 }
 
 impl SigningQueue {
-    /// Returns the first requests without a result that have one lifetime.
+    /// Returns the first requests without a result.
     fn list_next_batch(&self) -> Vec<Arc<Request>> {
         let mut requests = self.requests.lock();
         requests.retain(|request| request.upgrade().is_some_and(|request| request.result.lock().is_none()));
-        let (mut count, mut lifetime) = (0, None);
+        let mut count = 0;
         let is_included = |request: &Arc<Request>| {
             let has_room = count < MAX_COMBINED_COUNT;
             count += request.instructions.len();
-            has_room && *lifetime.get_or_insert(request.lifetime) == request.lifetime
+            has_room
         };
         requests.iter().filter_map(Weak::upgrade).take_while(is_included).collect()
     }
@@ -94,19 +92,12 @@ impl Wallet {
     pub(super) async fn sign_consecutively(
         &self,
         instructions: Vec<Instruction>,
-        lifetime: Duration,
-        reserved_count: u16,
     ) -> Result<Vec<SignedTransaction>, ClientError> {
+        let lifetime = self.client.get_options().transaction_lifetime;
         self.check_keys()?;
         self.check_exit_funds(&instructions, self.client.estimate_slot_after(lifetime).await?).await?;
         let (queue, start_time) = (&self.signing_queue, Instant::now());
-        let request = Arc::new(Request {
-            instructions,
-            lifetime,
-            reserved_count,
-            result: None.into(),
-            nonces: self.nonces.clone(),
-        });
+        let request = Arc::new(Request { instructions, result: None.into(), nonces: self.nonces.clone() });
         queue.requests.lock().push(Arc::downgrade(&request));
         let guard = queue.lock.lock().await;
         while request.result.lock().is_none() {
@@ -126,15 +117,9 @@ impl Wallet {
         let mut request = Arc::into_inner(request).expect("only the lock's holder shares a request");
         drop(guard);
         let result = request.result.get_mut();
-        let expiry_slot =
-            result.iter().flatten().flatten().next().map(|first| first.envelope.expiry.get_last_slot());
         if let Some(Ok(transactions)) = result {
             // A validator reports the gap if this fails.
             self.fill_discarded_nonces(transactions).await.ok();
-        }
-        // A search for reservations covers a fixed time, so the unused allowance for a slow signer must pass first.
-        while reserved_count > 0 && self.client.extrapolate_slot(lifetime + lifetime / 4) < expiry_slot {
-            tokio::time::sleep(RETRY_DELAY).await;
         }
         result.take().expect("the loop has ended")
     }
@@ -145,27 +130,16 @@ impl Wallet {
         requests: &[Arc<Request>],
         start_time: Instant,
     ) -> Result<Vec<SignedTransaction>, ClientError> {
-        let (lifetime, count) =
-            (requests[0].lifetime, requests.iter().map(|request| request.instructions.len()).sum());
+        let (lifetime, count) = (
+            self.client.get_options().transaction_lifetime,
+            requests.iter().map(|request| request.instructions.len()).sum(),
+        );
         let nonces = AssignedNonces(&self.nonces, self.assign_nonces(count, lifetime, start_time).await?);
         let build_bodies = |expiry_slot| {
-            let mut bodies = Vec::with_capacity(count);
-            for request in requests {
-                for (index, instruction) in request.instructions.iter().enumerate() {
-                    let nonce = nonces.1.start + bodies.len() as u64;
-                    let reserves_nonces = index == 0 || *instruction == Instruction::Noop;
-                    let reserved_count =
-                        if reserves_nonces { request.reserved_count.saturating_sub(index as u16) } else { 0 };
-                    bodies.push(self.build_body(
-                        nonce,
-                        expiry_slot,
-                        instruction.clone(),
-                        Some(reserved_count),
-                        |_| true,
-                    ));
-                }
-            }
-            bodies
+            let instructions = requests.iter().flat_map(|request| request.instructions.iter().cloned());
+            let build_body =
+                |(nonce, instruction)| self.build_body(nonce, expiry_slot, instruction, true, |_| true);
+            nonces.1.clone().zip(instructions).map(build_body).collect()
         };
         let mut transactions = self.sign_before_expiry(count, lifetime, build_bodies).await?;
         let storage_deadline = compute_deadline(MAX_STORAGE_TIMEOUT.min(lifetime / 3));

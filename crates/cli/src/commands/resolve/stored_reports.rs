@@ -24,14 +24,14 @@ struct StoredReport {
 
 /// If one of `reports` says that the command of `journal` has applied, stores it for each party but the `sender`.
 pub(super) fn store_report(sender: &Sender, journal: &Journal, reports: &[Report]) -> anyhow::Result<()> {
-    let Some(attempt) = journal.get_state().get_command_attempt() else { return Ok(()) };
+    let transaction = journal.get_transaction();
     let Some(&Report {
         id,
         status: status @ ("applied" | "partial"),
         slot: Some(slot),
         receipt: Some(ref receipt),
         earlier_chain_id,
-    }) = reports.iter().find(|report| report.id == attempt.transaction.id)
+    }) = reports.iter().find(|report| report.id == transaction.id)
     else {
         return Ok(());
     };
@@ -42,7 +42,7 @@ pub(super) fn store_report(sender: &Sender, journal: &Journal, reports: &[Report
         receipt: receipt.clone(),
         earlier_chain_id,
     };
-    for wallet in StateDirectory::list_parties(&attempt.transaction, false)? {
+    for wallet in StateDirectory::list_parties(transaction, false)? {
         if wallet != sender.wallet.get_id() {
             let path = sender.state.get_report_path(wallet, id);
             mesa_files::create_directory(mesa_files::get_parent(&path))?;

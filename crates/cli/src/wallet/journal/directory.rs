@@ -5,12 +5,11 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use mesa_api::encoding::Base64;
 use mesa_client::SignedTransaction;
-use mesa_types::{ChainId, Hash, Instruction, Slot, Transaction, TransactionId, WalletId};
+use mesa_types::{ChainId, Instruction, Slot, Transaction, TransactionId, WalletId};
 
-use super::{
-    Attempt, ENDED_EXTENSION, Entry, Journal, JournalState, PENDING_EXTENSION, Record, UNPROVEN_EXTENSION,
-};
+use super::{Entry, Journal, JournalState, PENDING_EXTENSION, Record, UNPROVEN_EXTENSION};
 
 const REPORT_EXTENSION: &str = "report-v1";
 
@@ -31,7 +30,7 @@ pub(super) fn allow_missing<T>(result: std::io::Result<T>) -> std::io::Result<Op
 }
 
 /// Opens and locks `path`, unless its command is running or has removed it.
-pub(super) fn lock_if_idle(path: &Path) -> anyhow::Result<Option<File>> {
+pub fn lock_if_idle(path: &Path) -> anyhow::Result<Option<File>> {
     let lock_file = || {
         let Some(file) = allow_missing(File::options().read(true).append(true).open(path))? else {
             return Ok(None);
@@ -44,6 +43,13 @@ pub(super) fn lock_if_idle(path: &Path) -> anyhow::Result<Option<File>> {
         }
     };
     lock_file().with_context(|| format!("cannot lock {}", path.display()))
+}
+
+fn describe_running_command(id: TransactionId) -> String {
+    format!(
+        "the command that sent transaction {id} is still running; do not pay again, and wait for it, or end it and \
+         repeat this command"
+    )
 }
 
 fn create_file(path: &Path) -> anyhow::Result<File> {
@@ -98,7 +104,7 @@ impl StateDirectory {
         Ok(file)
     }
 
-    /// Excludes other processes that rename or migrate journals.
+    /// Excludes other processes that rename or convert journals.
     pub(super) fn lock_names(&self) -> anyhow::Result<File> {
         self.lock_file("names.lock")
     }
@@ -111,67 +117,27 @@ impl StateDirectory {
     ) -> anyhow::Result<(Journal, bool)> {
         let name = format!("{}.{}.{PENDING_EXTENSION}", transaction.envelope.wallet, transaction.id);
         let mut journal = Journal::load(self.path.join(&name), self.lock_file(&name)?, self.chain_id)?;
-        let is_retry = !journal.journal_state.attempts.is_empty();
+        let is_retry = journal.journal_state.transaction.is_some();
         if !is_retry {
             journal.journal_state.repeated_ids = repeated_ids;
-            let attempt = Attempt {
-                transaction: transaction.clone(),
-                payment_index: None,
-                row: None,
-                ending: None,
-                earlier_chain_id: None,
-            };
-            journal.append_record(Record::Signed(Entry::from_attempts([attempt])))?;
+            journal
+                .append_record(Record::Signed([Entry { transaction: Base64(transaction.bytes.clone()) }]))?;
         }
         Ok((journal, is_retry))
-    }
-
-    pub(super) fn get_payout_paths(&self, payer: WalletId, id: &str) -> [PathBuf; 2] {
-        let hash = Hash::digest(&[id.as_bytes()]);
-        [PENDING_EXTENSION, ENDED_EXTENSION]
-            .map(|extension| self.path.join(format!("{payer}.{hash}.{extension}")))
-    }
-
-    /// Whether the payout `id` has begun on any chain that has a directory in `root`.
-    pub fn has_payout(root: &Path, payer: WalletId, id: &str) -> anyhow::Result<bool> {
-        for chain_id in Self::list_chains(root)? {
-            let directory = Self::open(root, chain_id, &[]);
-            let _lock = directory.lock_names()?;
-            for path in directory.get_payout_paths(payer, id) {
-                if directory.read_journal(&path)?.has_begun() {
-                    return Ok(true);
-                }
-            }
-        }
-        Ok(false)
-    }
-
-    /// Opens or creates the journal of the payout `id`.
-    pub fn open_payout(&self, payer: WalletId, id: &str) -> anyhow::Result<Journal> {
-        let _locks = (self.lock_file(&format!("{payer}.lock"))?, self.lock_names()?);
-        let [pending_path, ended_path] = self.get_payout_paths(payer, id);
-        let path = if pending_path.try_exists()? { pending_path } else { ended_path };
-        create_file(&path)?;
-        let file = lock_if_idle(&path)?.with_context(|| format!("payout {id} is already running"))?;
-        let mut journal = Journal::load(path, file, self.chain_id)?;
-        journal.journal_state.payout_id = Some(id.to_owned());
-        Ok(journal)
     }
 
     /// Opens the journals of the interrupted commands of `wallet`, by nonce. The returned lock makes other commands
     /// wait instead of taking these journals for those of running commands, so drop it last.
     pub fn open_interrupted(&self, wallet: WalletId) -> anyhow::Result<(File, Vec<Journal>)> {
-        self.migrate_transaction_records()?;
+        self.convert_first_version()?;
         let (lock, mut journals) = (self.lock_file(&format!("{wallet}.lock"))?, Vec::new());
-        for path in self.list_files(&format!("{wallet}."), PENDING_EXTENSION)? {
+        for path in self.list_commands(&format!("{wallet}."), PENDING_EXTENSION)? {
             if let Some(file) = lock_if_idle(&path)? {
                 journals.push(Journal::load(path, file, self.chain_id)?);
             }
         }
-        journals.retain(|journal| !journal.journal_state.attempts.is_empty());
-        journals.sort_by_cached_key(|journal| {
-            Some(journal.journal_state.list_unresolved().first()?.envelope.nonce)
-        });
+        journals.retain(|journal| journal.journal_state.transaction.is_some());
+        journals.sort_by_key(|journal| journal.get_transaction().envelope.nonce);
         Ok((lock, journals))
     }
 
@@ -192,11 +158,11 @@ impl StateDirectory {
     pub fn open_cosigned(&self, wallet: WalletId, id: Option<TransactionId>) -> anyhow::Result<Vec<Journal>> {
         let mut journals = Vec::new();
         for (path, journal_state) in self.read_journals("", PENDING_EXTENSION)? {
-            let Some(Attempt { transaction, .. }) = journal_state.get_command_attempt() else { continue };
+            let Some(transaction) = &journal_state.transaction else { continue };
             if transaction.envelope.wallet != wallet
                 && Self::list_parties(transaction, id == Some(transaction.id))?.contains(&wallet)
             {
-                let file = lock_if_idle(&path)?.with_context(|| journal_state.describe_running_command())?;
+                let file = lock_if_idle(&path)?.with_context(|| describe_running_command(transaction.id))?;
                 journals.push(Journal::load(path, file, self.chain_id)?);
             }
         }
@@ -209,7 +175,7 @@ impl StateDirectory {
         prefix: &str,
         extension: &str,
     ) -> anyhow::Result<Vec<(PathBuf, JournalState)>> {
-        let paths = self.list_files(prefix, extension)?.into_iter();
+        let paths = self.list_commands(prefix, extension)?.into_iter();
         paths.map(|path| self.read_journal(&path).map(|journal_state| (path, journal_state))).collect()
     }
 
@@ -220,18 +186,14 @@ impl StateDirectory {
         read_journal_state().with_context(|| format!("cannot read {}", path.display()))
     }
 
-    /// Lists the unresolved transactions of the matching journals with their paths, without taking a lock.
+    /// Lists the transactions of the matching journals with their paths, without taking a lock.
     pub(super) fn list_transactions(
         &self,
         prefix: &str,
         extension: &str,
     ) -> anyhow::Result<Vec<(PathBuf, SignedTransaction)>> {
-        let mut transactions = Vec::new();
-        for (path, journal_state) in self.read_journals(prefix, extension)? {
-            transactions
-                .extend(journal_state.list_unresolved().into_iter().map(|found| (path.clone(), found)));
-        }
-        Ok(transactions)
+        let journals = self.read_journals(prefix, extension)?.into_iter();
+        Ok(journals.filter_map(|(path, journal_state)| Some((path, journal_state.transaction?))).collect())
     }
 
     /// Fails if `wallet` has a pending journal besides `interrupted`, because its command is then running. With
@@ -243,11 +205,11 @@ impl StateDirectory {
         repeated_id: Option<TransactionId>,
     ) -> anyhow::Result<()> {
         for (path, journal_state) in self.read_journals(&format!("{wallet}."), PENDING_EXTENSION)? {
+            let Some(transaction) = &journal_state.transaction else { continue };
             ensure!(
-                journal_state.attempts.is_empty()
-                    || repeated_id.is_some_and(|id| !journal_state.repeated_ids.contains(&id))
+                repeated_id.is_some_and(|id| !journal_state.repeated_ids.contains(&id))
                     || interrupted.iter().any(|journal| journal.path == path),
-                journal_state.describe_running_command()
+                describe_running_command(transaction.id)
             );
         }
         Ok(())
@@ -255,7 +217,7 @@ impl StateDirectory {
 
     /// Finds an unproven transaction, or an unresolved one of a running or interrupted command.
     pub fn find_transaction(&self, id: TransactionId) -> anyhow::Result<Option<SignedTransaction>> {
-        self.migrate_transaction_records()?;
+        self.convert_first_version()?;
         let mut transactions = self.list_transactions("", PENDING_EXTENSION)?;
         transactions.extend(self.list_transactions("", UNPROVEN_EXTENSION)?);
         Ok(transactions.into_iter().map(|(_, found)| found).find(|found| found.id == id))
@@ -275,8 +237,9 @@ impl StateDirectory {
         self.list_files(&id.map_or(format!("{wallet}."), |id| format!("{wallet}.{id}.")), REPORT_EXTENSION)
     }
 
-    pub(super) fn get_nonce_log_path(&self, wallet: WalletId) -> PathBuf {
-        self.path.join(format!("{wallet}.nonces-v1"))
+    /// Returns the file of [`mesa_client::PaymentOptions::record_cache`].
+    pub fn get_record_cache_path(&self, wallet: WalletId) -> PathBuf {
+        self.path.join(format!("{wallet}.records-v1"))
     }
 
     fn get_slot_path(&self, wallet: WalletId) -> PathBuf {

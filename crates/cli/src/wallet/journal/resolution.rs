@@ -8,7 +8,9 @@ use mesa_api::{Commitment, ErrorCode, HoldInfo, ReadOptions, Receipt};
 use mesa_client::{Client, ClientError, Resolution, SignedTransaction, Wallet};
 use mesa_types::{Code, Envelope, Instruction, Slot, Transaction, TransactionBody, TransactionId, WalletId};
 
-use super::{Attempt, FinalOutcome, Journal, JournalState, PENDING_EXTENSION, Record, StateDirectory};
+use super::{
+    FinalOutcome, Journal, JournalState, PENDING_EXTENSION, Record, StateDirectory, UNPROVEN_EXTENSION,
+};
 use crate::wallet::execution_report::{check_against_proof, get_receipt_status};
 use crate::wallet::format::format_name;
 use crate::wallet::terms::extract_transfer;
@@ -23,40 +25,40 @@ pub enum Action {
     Cancel,
 }
 
-impl From<Option<&Resolution>> for FinalOutcome {
-    fn from(resolution: Option<&Resolution>) -> Self {
+impl From<&Resolution> for FinalOutcome {
+    fn from(resolution: &Resolution) -> Self {
         let cause = match resolution {
-            Some(Resolution::Executed(proven)) if proven.value.code == Code::Applied => {
+            Resolution::Executed(proven) if proven.value.code == Code::Applied => {
                 return Self::Applied { slot: proven.context.slot };
             }
-            Some(Resolution::Executed(proven)) => describe_failure(proven.value.code),
-            Some(Resolution::Superseded(_)) => "superseded by another transaction with the same nonce".into(),
-            Some(Resolution::Expired(_)) => "expired".into(),
-            None => "not sent".into(),
+            Resolution::Executed(proven) => format!("failed with {}", format_name(&proven.value.code)),
+            Resolution::Superseded(_) => "superseded by another transaction with the same nonce".into(),
+            Resolution::Expired(_) => "expired".into(),
         };
         Self::Unapplied { cause }
     }
 }
 
-impl Attempt {
-    /// Returns how this attempt ended, given the `resolution` of its transaction.
-    pub(super) fn compute_ending(&self, resolution: Option<&Resolution>) -> anyhow::Result<FinalOutcome> {
-        if let (Some(Resolution::Executed(proven)), Some(index)) = (resolution, self.payment_index) {
-            let code = proven.value.get_payment_code(index.into())?;
-            if code != Code::Applied {
-                return Ok(FinalOutcome::Unapplied { cause: describe_failure(code) });
-            }
+/// Returns the instruction with a slot that equals a timed one, so that a command matches across an activation.
+fn remove_time_unit(instruction: Instruction) -> Instruction {
+    use Instruction::*;
+    match instruction {
+        PlaceTimedHold { leg, deadline_ms, reference } => {
+            PlaceHold { leg, expiry_slot: Slot(deadline_ms), reference }
         }
-        Ok(resolution.into())
+        ExtendTimedHold { from, to, hold_id, added_amount, deadline_ms } => {
+            ExtendHold { from, to, hold_id, added_amount, expiry_slot: Slot(deadline_ms) }
+        }
+        PlaceTimedOrder { market, quote, time_in_force, self_trade, deadline_ms } => {
+            PlaceExpiringOrder { market, quote, time_in_force, self_trade, expiry_slot: Slot(deadline_ms) }
+        }
+        instruction => instruction,
     }
 }
 
-fn describe_failure(code: Code) -> String {
-    format!("failed with {}", format_name(&code))
-}
-
 /// Clears the fields that differ between two runs of one command.
-pub(super) fn clear_generated_fields(mut instruction: Instruction) -> Instruction {
+pub(super) fn clear_generated_fields(instruction: Instruction) -> Instruction {
+    let mut instruction = remove_time_unit(instruction);
     match &mut instruction {
         Instruction::PlaceHold { expiry_slot, .. } | Instruction::ExtendHold { expiry_slot, .. } => {
             *expiry_slot = Slot(0)
@@ -79,7 +81,7 @@ pub(super) fn clear_generated_fields(mut instruction: Instruction) -> Instructio
 /// command, but must not let it pass for the earlier one.
 fn is_repetition(earlier: &Instruction, later: &Instruction) -> bool {
     use Instruction::{ExtendHold, PlaceExpiringOrder, PlaceOrder};
-    let is_distinct = match (earlier, later) {
+    let is_distinct = match (remove_time_unit(earlier.clone()), remove_time_unit(later.clone())) {
         (ExtendHold { added_amount: 0, expiry_slot, .. }, ExtendHold { expiry_slot: later_slot, .. }) => {
             later_slot < expiry_slot
         }
@@ -157,32 +159,17 @@ fn can_repeat(earlier: &SignedTransaction, id: Option<TransactionId>, nonce: u64
     id != Some(earlier.id) && nonce >= earlier.envelope.nonce
 }
 
-impl JournalState {
-    /// Returns the last attempt that may have applied and that repeats `earlier`.
-    pub(super) fn find_repetition(&self, earlier: &SignedTransaction) -> anyhow::Result<Option<&Attempt>> {
-        let instruction = decode_instruction(earlier)?;
-        let mut repetitions = self.list_instructions(|attempt, later| {
-            attempt.may_have_applied()
-                && can_repeat(earlier, Some(attempt.transaction.id), attempt.transaction.envelope.nonce)
-                && is_repetition(&instruction, later)
-        })?;
-        Ok(repetitions.pop().map(|(attempt, _)| attempt))
-    }
+/// Whether `transaction` has `instruction`, whose generated fields are cleared.
+pub(super) fn has_instruction(transaction: &SignedTransaction, instruction: &Instruction) -> bool {
+    decode_instruction(transaction).is_ok_and(|own| clear_generated_fields(own) == *instruction)
+}
 
-    /// Lists the attempts that have `instruction`, whose generated fields are cleared.
-    pub(super) fn list_equal_attempts(&self, instruction: &Instruction) -> anyhow::Result<Vec<&Attempt>> {
-        let equal =
-            self.list_instructions(|_, earlier| clear_generated_fields(earlier.clone()) == *instruction)?;
-        Ok(equal.into_iter().map(|(attempt, _)| attempt).collect())
-    }
-
+impl Journal {
     /// Whether this journal and `other` are those of a command and its repetition, of which at most one applies.
     pub fn is_same_payment(&self, other: &Self) -> bool {
-        [(self, other), (other, self)].iter().any(|(later, earlier)| {
-            earlier
-                .get_command_attempt()
-                .is_some_and(|attempt| later.repeated_ids.contains(&attempt.transaction.id))
-        })
+        [(self, other), (other, self)]
+            .iter()
+            .any(|(later, earlier)| later.journal_state.repeated_ids.contains(&earlier.get_transaction().id))
     }
 
     /// Returns the status of this command's payment if the proven `superseding` transaction has applied it. Concurrent
@@ -194,13 +181,12 @@ impl JournalState {
         slot: Slot,
         commitment: Commitment,
     ) -> anyhow::Result<Option<&'static str>> {
-        let (id, attempt) = (superseding.id, self.get_command_attempt());
-        let Some(Attempt { transaction, .. }) = attempt.filter(|_| superseding.code == Code::Applied) else {
+        let (id, transaction) = (superseding.id, self.get_transaction());
+        if superseding.code != Code::Applied {
             return Ok(None);
-        };
-        if self.repeated_ids.contains(&id) {
+        } else if self.journal_state.repeated_ids.contains(&id) {
             return Ok(Some(get_receipt_status(superseding)));
-        } else if slot < transaction.envelope.expiry.get_last_slot() && !self.is_repeated {
+        } else if slot < transaction.envelope.expiry.get_last_slot() && !self.journal_state.is_repeated {
             return Ok(None);
         }
         let record =
@@ -228,12 +214,9 @@ impl JournalState {
         Ok(None)
     }
 
-    /// Tells the user what an interrupted command has left undone besides its transactions.
+    /// Tells the user what an interrupted command has left undone besides its transaction.
     pub fn describe_remaining_work(&self) -> Option<String> {
-        if let Some(id) = &self.payout_id {
-            return Some(format!("Payout {id} was interrupted; run it again to pay its other rows"));
-        }
-        let transaction = &self.attempts.first()?.transaction;
+        let transaction = self.get_transaction();
         let instruction = Transaction::decode(&transaction.bytes).ok()?.body.instruction;
         if matches!(instruction, Instruction::RevokeTradeKey { .. }) {
             return Some(format!(
@@ -247,85 +230,27 @@ impl JournalState {
         })
     }
 
-    pub(super) fn describe_running_command(&self) -> String {
-        let command = self.describe_command();
-        format!(
-            "{command} is still running; do not pay again, and wait for it, or end it and repeat this command"
-        )
-    }
-
-    /// Names the journal's command. It must have a payout id or a transaction.
-    pub(super) fn describe_command(&self) -> String {
-        match &self.payout_id {
-            Some(id) => format!("payout {id}"),
-            None => format!("the command that sent transaction {}", self.attempts[0].transaction.id),
-        }
-    }
-}
-
-impl Journal {
-    /// Proves and records how each unresolved transaction ended. The rest of a batch whose first transaction did not
-    /// apply was never sent, and has no resolution.
-    pub async fn resolve_transactions(
+    /// Proves and records how the transaction ended.
+    pub async fn resolve_transaction(
         &mut self,
         wallet: &Wallet,
         action: Action,
         commitment: Commitment,
-    ) -> anyhow::Result<Vec<(TransactionId, Option<Resolution>)>> {
-        let transactions = self.journal_state.list_unresolved();
-        let Some(first) = transactions.first() else { return Ok(Vec::new()) };
-        let mut resolutions = Vec::new();
-        while let unresolved @ [_, ..] = &transactions[resolutions.len()..] {
-            let is_reservation = resolutions.is_empty() && first.get_reserved_count() > 0;
-            // The transaction that has superseded one row may have paid a later one.
-            let is_resend = action == Action::Resend
-                && resolutions.last().is_none_or(|last| matches!(last, Resolution::Executed(_)));
-            let next = if is_reservation || is_resend { &unresolved[..1] } else { unresolved };
-            resolutions.extend(match is_resend {
-                true => wallet.resolve_transactions(next, commitment).await?,
-                false => wallet.cancel_transactions(next, commitment).await?,
-            });
-            if is_reservation && !resolutions[0].is_applied() {
-                break;
-            }
-        }
-        let mut resolutions = resolutions.into_iter();
-        let results: Vec<_> =
-            transactions.iter().map(|transaction| (transaction.id, resolutions.next())).collect();
-        self.record_resolutions(&results).map(|()| results)
-    }
-
-    /// Records how the transactions of `results` ended. One without a resolution was never sent.
-    pub fn record_resolutions(
-        &mut self,
-        results: &[(TransactionId, Option<Resolution>)],
-    ) -> anyhow::Result<()> {
-        let (mut endings, mut failures) = (Vec::new(), Vec::new());
-        for (id, resolution) in results {
-            let ending = FinalOutcome::from(resolution.as_ref());
-            for attempt in self.journal_state.get_attempts_mut(*id)? {
-                let own_ending = attempt.compute_ending(resolution.as_ref())?;
-                if let Some(index) = attempt.payment_index.filter(|_| own_ending != ending) {
-                    failures.push((*id, index, own_ending));
-                }
-            }
-            endings.push((*id, ending));
-        }
-        if !failures.is_empty() {
-            self.append_record(Record::PaymentsFailed(failures))?;
-        }
-        self.append_record(Record::Ended(endings))
+    ) -> anyhow::Result<Resolution> {
+        let transaction = self.get_transaction();
+        let resolution = match action {
+            Action::Resend => wallet.resolve_transaction(transaction, commitment).await?,
+            Action::Cancel => wallet.cancel_transaction(transaction, commitment).await?,
+        };
+        self.append_record(Record::Ended([(transaction.id, (&resolution).into())])).map(|()| resolution)
     }
 
     /// Names the interrupted command and its remedy.
     pub fn describe_interruption(&self) -> String {
-        let remedy = match &self.journal_state.payout_id {
-            Some(_) => "run it again, or end it with `mesa resolve`".to_owned(),
-            None => {
-                format!("`mesa resolve {}` shows how it ended", self.journal_state.attempts[0].transaction.id)
-            }
-        };
-        format!("{} was interrupted; {remedy}", self.journal_state.describe_command())
+        let id = self.get_transaction().id;
+        format!(
+            "the command that sent transaction {id} was interrupted; `mesa resolve {id}` shows how it ended"
+        )
     }
 }
 
@@ -353,32 +278,57 @@ impl StateDirectory {
                     && earlier.expiry.get_last_slot() <= state.context.slot,
             )
         };
+        if matches!(instruction, Instruction::Transfer { .. } | Instruction::TransferBatch { .. }) {
+            self.check_interrupted_payouts(wallet).context("nothing was sent")?;
+        }
         self.check_earlier_chains(client, wallet, &instruction).await?;
         let (_lock, journals) = self.open_interrupted(wallet)?;
         for journal in journals {
-            let is_replaceable = journal.journal_state.payout_id.is_none();
-            for attempt in journal.journal_state.list_equal_attempts(&instruction)? {
-                ensure!(
-                    Some(attempt.transaction.id) == own_id
-                        || !attempt.may_have_applied()
-                        || is_replaceable && is_replaced(&attempt.transaction).await.unwrap_or(false),
-                    "nothing was sent, because this could pay twice: {}",
-                    journal.describe_interruption()
-                );
+            let transaction = journal.get_transaction();
+            ensure!(
+                !has_instruction(transaction, &instruction)
+                    || Some(transaction.id) == own_id
+                    || !journal.journal_state.may_have_applied()
+                    || is_replaced(transaction).await.unwrap_or(false),
+                "nothing was sent, because this could pay twice: {}",
+                journal.describe_interruption()
+            );
+        }
+        Ok(())
+    }
+
+    /// Fails if a command of `wallet` without a payment id has one of `instructions`, and its outcome is not reported
+    /// with a proof. Its resolution could otherwise pay once more, or permit that.
+    pub fn check_unresolved<'a>(
+        &self,
+        wallet: WalletId,
+        instructions: impl Iterator<Item = &'a Instruction> + Clone,
+    ) -> anyhow::Result<()> {
+        for directory in [self].into_iter().chain(&self.predecessors) {
+            for extension in [PENDING_EXTENSION, UNPROVEN_EXTENSION] {
+                for (_, transaction) in directory.list_transactions(&format!("{wallet}."), extension)? {
+                    let (id, earlier) = (transaction.id, decode_instruction(&transaction)?);
+                    ensure!(
+                        !instructions.clone().any(|later| is_repetition(&earlier, later)),
+                        "nothing was sent, because this could pay twice: transaction {id} has an equal payment without \
+                         a payment id; run `mesa resolve {id} --cancel` first, which shows whether it has applied"
+                    );
+                }
             }
         }
         Ok(())
     }
 
-    /// Lists the pending journals of the commands of `wallet`, each with its attempt. An unreadable journal fails the
-    /// check that precedes a command, and is omitted here.
-    fn list_pending_commands(&self, wallet: WalletId) -> Vec<(PathBuf, Attempt)> {
-        let paths = self.list_files(&format!("{wallet}."), PENDING_EXTENSION).unwrap_or_default();
-        let read_attempt = |path: PathBuf| {
-            let attempt = self.read_journal(&path).ok()?.get_command_attempt()?.clone();
-            Some((path, attempt))
+    /// Lists the pending journals of `wallet`, each with its transaction and whether that may have applied. An unreadable
+    /// journal fails the check that precedes a command, and is omitted here.
+    fn list_pending_commands(&self, wallet: WalletId) -> Vec<(PathBuf, SignedTransaction, bool)> {
+        let paths = self.list_commands(&format!("{wallet}."), PENDING_EXTENSION).unwrap_or_default();
+        let read_command = |path: PathBuf| {
+            let journal_state: JournalState = self.read_journal(&path).ok()?;
+            let may_have_applied = journal_state.may_have_applied();
+            Some((path, journal_state.transaction?, may_have_applied))
         };
-        paths.into_iter().filter_map(read_attempt).collect()
+        paths.into_iter().filter_map(read_command).collect()
     }
 
     /// Lists the expired transactions of other commands that have the nonce and the instruction of `transaction`.
@@ -388,7 +338,7 @@ impl StateDirectory {
         transaction: &SignedTransaction,
     ) -> anyhow::Result<Vec<TransactionId>> {
         let (Envelope { wallet, nonce, .. }, mut ids) = (transaction.envelope, Vec::new());
-        for (_, Attempt { transaction: earlier, .. }) in self.list_pending_commands(wallet) {
+        for (_, earlier, _) in self.list_pending_commands(wallet) {
             if earlier.envelope.nonce == nonce
                 && earlier.id != transaction.id
                 && is_repetition(&decode_instruction(&earlier)?, &decode_instruction(transaction)?)
@@ -402,28 +352,20 @@ impl StateDirectory {
     }
 
     /// Removes the journal of each command that is proven not to have applied and whose payment `repetition` has,
-    /// because resolving it would permit one more payment. A command's transaction executed in the proven
-    /// `execution_slot`, whereas a payout has recorded its slots.
-    pub async fn remove_repeated(
-        &self,
-        client: &Client,
-        wallet: WalletId,
-        repetition: &JournalState,
-        execution_slot: Option<Slot>,
-    ) {
-        let repeated = self.remove_cancelled(wallet, |earlier| repetition.find_repetition(earlier).ok()?);
-        for (path, earlier, later) in repeated {
-            let (nonce, expiry_slot) = (earlier.envelope.nonce, earlier.envelope.expiry.get_last_slot());
-            let slot = match later.ending {
-                Some(FinalOutcome::Applied { slot }) if later.earlier_chain_id.is_none() => Some(slot),
-                _ => execution_slot,
-            };
-            let is_repeated = match slot {
+    /// because resolving it would permit one more payment. That transaction has executed in the proven `execution_slot`.
+    pub async fn remove_repeated(&self, client: &Client, repetition: &Journal, execution_slot: Option<Slot>) {
+        let later = repetition.get_transaction();
+        let decoded =
+            Transaction::decode(&later.bytes).ok().filter(|_| repetition.journal_state.may_have_applied());
+        let Some(Transaction { body, .. }) = decoded else { return };
+        for (path, earlier) in self.remove_cancelled(&body, Some(later.id)) {
+            let is_repeated = match execution_slot {
                 // Concurrent equal commands are distinct payments.
-                Some(slot) if later.transaction.envelope.nonce == nonce => expiry_slot <= slot,
+                Some(slot) if later.envelope.nonce == earlier.envelope.nonce => {
+                    earlier.envelope.expiry.get_last_slot() <= slot
+                }
                 Some(_) => {
-                    later.transaction.envelope.get_permanent_sequence()
-                        == earlier.envelope.get_permanent_sequence()
+                    later.envelope.get_permanent_sequence() == earlier.envelope.get_permanent_sequence()
                         && self.prove_unapplied(client, &earlier).await.is_ok()
                 }
                 None => false,
@@ -434,36 +376,28 @@ impl StateDirectory {
         }
     }
 
-    /// Of the pending commands for which `find_repetition` has a result, removes the journal of each that is recorded as
-    /// unapplied, and returns the others with that result.
-    fn remove_cancelled<T>(
+    /// Of the pending commands that `body` repeats, removes the journal of each that is recorded as unapplied, and returns
+    /// the others. If `body` becomes a draft, another machine may submit it, and resolving that journal would then
+    /// permit one more payment.
+    pub(super) fn remove_cancelled(
         &self,
-        wallet: WalletId,
-        find_repetition: impl Fn(&SignedTransaction) -> Option<T>,
-    ) -> Vec<(PathBuf, SignedTransaction, T)> {
+        body: &TransactionBody,
+        own_id: Option<TransactionId>,
+    ) -> Vec<(PathBuf, SignedTransaction)> {
         let mut remaining = Vec::new();
-        for (path, earlier) in self.list_pending_commands(wallet) {
-            let Some(repetition) = find_repetition(&earlier.transaction) else { continue };
-            if earlier.may_have_applied() {
-                remaining.push((path, earlier.transaction, repetition));
+        for (path, earlier, may_have_applied) in self.list_pending_commands(body.envelope.wallet) {
+            if !can_repeat(&earlier, own_id, body.envelope.nonce)
+                || !decode_instruction(&earlier)
+                    .is_ok_and(|earlier| is_repetition(&earlier, &body.instruction))
+            {
+                continue;
+            } else if may_have_applied {
+                remaining.push((path, earlier));
             } else {
                 mesa_files::remove_durably(&path).ok();
             }
         }
         remaining
-    }
-
-    /// Removes the journal of each command that is proven not to have applied and that `body` repeats. If `body` becomes a
-    /// draft, another machine may submit it, and resolving that journal would then permit one more payment.
-    pub(super) fn remove_cancelled_before_signing(
-        &self,
-        body: &TransactionBody,
-        own_id: Option<TransactionId>,
-    ) {
-        self.remove_cancelled(body.envelope.wallet, |earlier| {
-            let is_equal = is_repetition(&decode_instruction(earlier).ok()?, &body.instruction);
-            (is_equal && can_repeat(earlier, own_id, body.envelope.nonce)).then_some(())
-        });
     }
 
     /// Refuses `body` if a command that is running, or is just ending, has its instruction with another nonce. With one
@@ -473,14 +407,15 @@ impl StateDirectory {
         for (_, journal_state) in
             self.read_journals(&format!("{}.", body.envelope.wallet), PENDING_EXTENSION)?
         {
-            for attempt in journal_state.list_equal_attempts(&instruction)? {
-                ensure!(
-                    attempt.transaction.envelope.nonce == body.envelope.nonce || !attempt.may_have_applied(),
-                    "nothing was sent, because this could pay twice: {} has not reported its outcome; wait for it, \
-                     or end it and run `mesa resolve`",
-                    journal_state.describe_command()
-                );
-            }
+            let Some(transaction) = &journal_state.transaction else { continue };
+            ensure!(
+                !has_instruction(transaction, &instruction)
+                    || transaction.envelope.nonce == body.envelope.nonce
+                    || !journal_state.may_have_applied(),
+                "nothing was sent, because this could pay twice: the command that sent transaction {} has not reported \
+                 its outcome; wait for it, or end it and run `mesa resolve`",
+                transaction.id
+            );
         }
         Ok(())
     }
@@ -500,9 +435,8 @@ impl StateDirectory {
                     && expiry.get_last_slot() > state.context.slot
             };
             eprintln!("warning: {}", journal.describe_interruption());
-            if journal.journal_state.list_unresolved().iter().any(can_apply) {
-                let result =
-                    journal.resolve_transactions(wallet, Action::Cancel, Commitment::Confirmed).await;
+            if can_apply(journal.get_transaction()) {
+                let result = journal.resolve_transaction(wallet, Action::Cancel, Commitment::Confirmed).await;
                 result.context("nothing new was sent, because an interrupted transaction can still apply")?;
             }
         }

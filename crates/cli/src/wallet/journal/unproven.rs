@@ -14,8 +14,10 @@ use super::{Journal, PENDING_EXTENSION, Record, StateDirectory, UNPROVEN_EXTENSI
 
 impl Journal {
     /// Records that the user has been told an outcome without a proof. A failure costs only a `mesa resolve`.
-    pub fn mark_unproven(mut self, state: &StateDirectory) {
-        self.set_extension(UNPROVEN_EXTENSION, state).ok();
+    pub fn mark_unproven(self, state: &StateDirectory) {
+        if let Ok(_lock) = state.lock_names() {
+            mesa_files::rename_durably(&self.path, &self.path.with_extension(UNPROVEN_EXTENSION)).ok();
+        }
     }
 }
 
@@ -62,11 +64,11 @@ impl StateDirectory {
         // A concurrent command may have reopened a journal before the listing above.
         self.check_repetition(client, wallet, &body.instruction, own_id, Some(nonce)).await?;
         self.check_running(body)?;
-        self.remove_cancelled_before_signing(body, own_id);
+        self.remove_cancelled(body, own_id);
         Ok(())
     }
 
-    pub(super) fn mark_repeated(&self, path: &Path) -> anyhow::Result<()> {
+    fn mark_repeated(&self, path: &Path) -> anyhow::Result<()> {
         let Some(file) = lock_if_idle(path)? else { return Ok(()) };
         Journal::load(path.to_owned(), file, self.chain_id)?.append_record(Record::Repeated)
     }

@@ -1,16 +1,13 @@
-//! What a payout checks before it pays, and what it writes after it has stopped.
-
-use std::sync::OnceLock;
+//! What a payout checks before it pays.
 
 use mesa_api::Commitment;
 use mesa_api::encoding::Base64;
-use mesa_client::SignedTransaction;
 use mesa_crypto::SigningKey;
-use mesa_types::{ChainId, Instruction};
+use mesa_types::Instruction;
 use serde_json::{Value, json};
 
-use super::other_payers::open_wallet;
 use super::write_list;
+use crate::payment_ids::open_wallet;
 use crate::proxy::{Faults, Proxy};
 use crate::shell::Shell;
 
@@ -34,40 +31,10 @@ fn dry_run_names_frozen_accounts_and_counts_the_fees_of_cosigners() {
 
     shell.run_text("keygen dave.json");
     shell.run_text("wallet open --key carol --new-key dave.json");
-    write_list(&shell, "pay.csv", &["2,1,EUR,a", "2,2,EUR,b"]);
+    write_list(&shell, "pay.csv", &["2,1,EUR,a", "3,2,EUR,b"]);
     let signers = "--key alice --sponsor bob --cosigner operator --cosigner carol --cosigner dave.json";
-    assert_eq!(shell.run_json(&format!("payout pay.csv {signers}"))["fees"], "0.04 USD");
-    assert_eq!(shell.read_balance("bob", "USD"), "999999.96");
-}
-
-#[test]
-fn forged_history_neither_pays_nor_skips_a_row() {
-    static CHAIN_ID: OnceLock<ChainId> = OnceLock::new();
-    fn replace_reference(page: &mut Value) {
-        for record in
-            page["items"].as_array_mut().unwrap().iter_mut().filter(|record| record["reference"] == "INV-1")
-        {
-            let mut bytes =
-                serde_json::from_value::<Base64>(record["transaction"].take()).unwrap().0.to_vec();
-            let index = bytes.windows(5).position(|window| window == b"INV-1").unwrap();
-            bytes[index + 4] = b'2';
-            let forged = SignedTransaction::decode(CHAIN_ID.get().unwrap(), bytes.into()).unwrap();
-            record["transaction"] = json!(Base64(forged.bytes));
-            record["receipt"]["id"] = json!(forged.id);
-            record["reference"] = json!("INV-2");
-        }
-    }
-    let shell = Shell::start(1);
-    CHAIN_ID.set(shell.cluster.get_directory().read_genesis().unwrap().compute_chain_id()).unwrap();
-    shell.run_text("transfer --key alice --to bob --amount 5 --asset EUR --reference INV-1");
-    let proxy = Proxy::start(&shell.cluster.list_rpc_addresses()[0], None);
-    proxy.alter_values("getHistory", replace_reference);
-    for row in ["2,5,EUR,INV-1", "2,5,EUR,INV-2"] {
-        write_list(&shell, "pay.csv", &[row]);
-        let command = format!("payout pay.csv --key alice --skip-paid --rpc {}", proxy.address);
-        shell.assert_failure(&command, "no validator supplied a valid proof");
-    }
-    assert_eq!(shell.read_balance("bob", "EUR"), "1000005.00");
+    assert_eq!(shell.run_json(&format!("payout pay.csv {signers}"))["fees"], "0.09 USD");
+    assert_eq!(shell.read_balance("bob", "USD"), "999999.91");
 }
 
 #[test]
@@ -84,7 +51,7 @@ fn options_in_the_error_pay_a_file_with_restrictions() {
     let options = stderr.lines().last().unwrap();
     script
         .arg("-c")
-        .arg(format!("\"$0\" payout pay.csv --key alice --expect-total 5 {options}"))
+        .arg(format!("\"$0\" payout pay.csv --id may --key alice --expect-total 5 {options}"))
         .arg(command.get_program());
     script.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
     assert!(script.current_dir(&shell.directory).output().unwrap().status.success(), "{stderr}");
@@ -108,7 +75,7 @@ fn control_totals_cover_the_whole_file() {
         shell.assert_failure(&format!("{command} {options}"), expected);
     }
     assert_eq!(
-        shell.run_json(&format!("{command} --expect-total 1200.50:EUR --expect-total 7:USD"))["paid"],
+        shell.run_json(&format!("{command} --expect-total 1200.50:EUR --expect-total 7:USD --amend"))["paid"],
         1
     );
 }

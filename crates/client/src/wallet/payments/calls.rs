@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use mesa_api::{ErrorCode, PaymentStatus, RpcError};
 use mesa_types::{Code, LogPosition, PaymentId, Slot};
 use tokio::time::Instant;
@@ -103,11 +104,11 @@ impl<'a> Call<'a> {
                 match self.start {
                     _ if is_at_start && wallet.payments.options.trusts_id_index => {
                         drop(search);
-                        return Box::pin(self.look_up_position(ids)).await;
+                        return self.look_up_position(ids).boxed().await;
                     }
                     LogStart::CreationTime(time_ms) if is_at_start => {
                         drop(search);
-                        let position = Box::pin(wallet.find_older_position(time_ms, size)).await?;
+                        let position = wallet.find_older_position(time_ms, size).boxed().await?;
                         self.own_search = position.map(|position| Search::new(position, &self.ids));
                         if position.is_none() {
                             shared_search = Some(wallet.payments.search.lock().await);
@@ -122,7 +123,7 @@ impl<'a> Call<'a> {
                 Err(error) if error.is_contradiction() => {
                     let position = search.get_end();
                     drop(shared_search);
-                    Box::pin(self.discard_position(position)).await;
+                    self.discard_position(position).boxed().await;
                 }
                 result => return result,
             }
@@ -200,12 +201,12 @@ impl<'a> Call<'a> {
             match self.find_position(&ids, &size, progress.must_advance).await {
                 // A retained record needs no history.
                 Err(error) if error.is_history_gap() => {
-                    let (infos, slot) = Box::pin(wallet.look_up_ids(&ids)).await?;
+                    let (infos, slot) = wallet.look_up_ids(&ids).boxed().await?;
                     let is_final = |record| is_terminal(&record) || !self.passes_failures;
                     if !infos.iter().all(|info| info.record.is_some_and(is_final)) {
                         return Err(error);
                     }
-                    Box::pin(wallet.confirm_infos(&ids, &infos, slot)).await?;
+                    wallet.confirm_infos(&ids, &infos, slot).boxed().await?;
                     Findings {
                         position: LogPosition::default(),
                         records: infos.iter().map(|info| info.record).collect(),
@@ -268,7 +269,7 @@ impl<'a> Call<'a> {
             }
         }
         if is_invalid {
-            Box::pin(self.discard_position(position)).await;
+            self.discard_position(position).boxed().await;
         }
         if let Some((id, error)) = refusal {
             (progress.refusal_count, progress.header_lifetime) = (progress.refusal_count + 1, Duration::ZERO);

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use mesa_api::methods::GetPaymentLog;
 use mesa_api::{EventInfo, PaymentLogInfo, ReadOptions};
 use mesa_types::payment_id::RECORDS_PER_PAGE;
@@ -77,7 +78,7 @@ impl Wallet {
             return Ok(header);
         }
         let (method, read_time) = (GetPaymentLog { wallet: self.id }, Instant::now());
-        let value = Box::pin(self.client.read(&method, ReadOptions::CONFIRMED)).await?.value;
+        let value = self.client.read(&method, ReadOptions::CONFIRMED).boxed().await?.value;
         Ok(header.insert((value, read_time)).0)
     }
 
@@ -95,13 +96,13 @@ impl Wallet {
         let mut header = self.read_log_header(HEADER_LIFETIME).await?;
         let can_grow = failure_time.is_none_or(|time| time.elapsed() >= RESERVATION_BACKOFF);
         if let Some(page_count) = plan_page_count(header).filter(|_| can_grow || header.is_none()) {
-            let result = Box::pin(self.reserve_pages(header, page_count)).await;
+            let result = self.reserve_pages(header, page_count).boxed().await;
             header = self.read_log_header(Duration::ZERO).await?;
             if let Err(ClientError::ReservationFailed(_)) = result {
                 *failure_time = Some(Instant::now());
                 // A log without pages needs no deposit, and still pays each id once.
                 if header.is_none() {
-                    Box::pin(self.reserve_pages(None, 0)).await?;
+                    self.reserve_pages(None, 0).boxed().await?;
                     header = self.read_log_header(Duration::ZERO).await?;
                 }
             } else if header.is_none() {
@@ -165,7 +166,7 @@ impl Wallet {
         let _reservation = self.payments.log.reservation.lock().await;
         let header = self.read_log_header(Duration::ZERO).await?;
         if header.is_none_or(|header| header.page_count < page_count) {
-            Box::pin(self.reserve_pages(header, page_count)).await?;
+            self.reserve_pages(header, page_count).boxed().await?;
             self.read_log_header(Duration::ZERO).await?;
         }
         Ok(())

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::{StreamExt, TryStreamExt};
+use futures_util::{FutureExt, StreamExt, TryStreamExt};
 use mesa_api::{Commitment, EventInfo, TransactionRecord};
 use mesa_types::temporary_sequence::TemporarySequenceId;
 use mesa_types::transaction::ClientFields;
@@ -103,7 +103,7 @@ impl Wallet {
         let mut reading = self.payments.rounds.block_time.lock().await;
         let (time_ms, read_time) = match *reading {
             Some(reading @ (_, read_time)) if read_time + max_age >= start_time => reading,
-            _ => *reading.insert((Box::pin(self.client.prove_block_time()).await?, Instant::now())),
+            _ => *reading.insert((self.client.prove_block_time().boxed().await?, Instant::now())),
         };
         Ok((time_ms, read_time.elapsed()))
     }
@@ -132,7 +132,7 @@ impl Wallet {
                 attempts.extend(request.attempts);
             }
             drop(next_start);
-            let mut results = Box::pin(self.run_round(attempts)).await.into_iter();
+            let mut results = self.run_round(attempts).boxed().await.into_iter();
             for (count, reply) in replies {
                 reply.send(results.by_ref().take(count).collect()).ok();
             }
@@ -168,7 +168,7 @@ impl Wallet {
         expiry_slot: Slot,
         (instruction, identity): (Instruction, Identity),
     ) -> TransactionBody {
-        let mut body = self.build_body(sequence.next_nonce, expiry_slot, instruction, None, |_| true);
+        let mut body = self.build_body(sequence.next_nonce, expiry_slot, instruction, false, |_| true);
         body.client_fields = Some(ClientFields { salt: generate_salt(), reserved_nonce_count: 0 });
         let extension = body.set_deadline(deadline_ms);
         (extension.sequence, extension.identity) = (Some(sequence.id), identity);

@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::Duration;
 
-use futures_util::{StreamExt, TryStreamExt};
+use futures_util::{FutureExt, StreamExt, TryStreamExt};
 use mesa_api::limits::{MAX_LOOKUP_PAYMENT_IDS, MAX_PAGE_PAYMENT_RECORDS};
 use mesa_api::methods::{GetPaymentLog, GetPaymentRecords, GetPayments};
 use mesa_api::{ErrorCode, PaymentInfo, PaymentRecordInfo, PaymentRecords, ReadOptions, Response};
@@ -217,7 +217,7 @@ impl Wallet {
         let is_settled =
             |record: &PaymentRecordInfo| is_terminal(record) && record.index < search.confirmed_length;
         if must_advance || !records.iter().flatten().all(is_settled) {
-            Box::pin(self.advance_search(search)).await?;
+            self.advance_search(search).boxed().await?;
             records = list_records(search);
         }
         let position = search.get_end();
@@ -228,7 +228,7 @@ impl Wallet {
                 let page = self.client.read_checked(connection, method, options).await?.value;
                 Ok(page.chain_value == Some(position.chain_value))
             };
-            Box::pin(self.client.confirm_statement("the payment log's records", confirm_position)).await?;
+            self.client.confirm_statement("the payment log's records", confirm_position).boxed().await?;
             search.confirmed_length = position.index;
         }
         Ok(Findings { position, records, slot: search.slot })
@@ -268,7 +268,7 @@ impl Wallet {
             let (others, _) = self.client.read_payment_infos(&connection, self.id, ids, options).await?;
             Ok(others.iter().map(|other| &other.record).eq(records))
         };
-        Box::pin(self.client.confirm_statement("the payment log's records", confirm_records)).await
+        self.client.confirm_statement("the payment log's records", confirm_records).boxed().await
     }
 
     /// Fails unless a confirmed block has reached `creation_time_ms`. Every record of the id then has that time or a

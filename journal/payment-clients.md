@@ -1,0 +1,45 @@
+# Payment ids in the client and the commands
+
+## The problem
+
+The ledger [pays an id once](rules-version-7.md) if the client signs it with a true position. The client had to do that without a store, at 50,000 payments a second from one wallet, and replace a queue (2,900 lines), a payout's searches (3,200) and its journal, whose ids are in no log.
+
+## Positions
+
+One mechanism, a scan that only hashes, serves every start. The model also permits jumping to a failure's record for a retry. A batch has one position for all ids, so a retry instead scans to the log's end, which needs no second rule.
+
+Ids with different starts never share a transaction. The lowest of their positions looks safe, but a recovery makes a stored position invalid, its worker falls back to index 0, and the id is then recorded below another id's later position.
+
+A record that the scan finds is as unproven as its position, and here the ledger never sees that position, because nothing is sent. A node could invent "paid". So validators confirm the chain value first.
+
+The record cache has no stored position, and is hashed again at each load. With a stored one, a flipped bit in an id would pay twice. Now any damage gives `invalid_position`.
+
+## The log grows before it evicts
+
+A log sized for the payments in flight is cheapest. But after one eviction each new name needs all evicted records, and gateways prune after an hour, so a wallet without an archive would be refused for good. The default therefore grows the log to 2^20 records, for 1/8 of a fee per payment, and only while pages have their base price.
+
+## Rounds
+
+| Option | |
+| --- | --- |
+| A sequence per call | Each costs a fee unit and 4,000 of the block's cost |
+| One sequence for all calls | A cancelled call leaves a gap, which needs `noop`s again |
+| **A pool of sequences, one per round** | Chosen. A doubt drops the sequence |
+
+With a fixed number of rounds, a block's confirmation frees many at once, the next few calls take them all, and the rest wait for the next block. So rounds start at most every 2 ms.
+
+## Commands without an id
+
+A generated id for every `mesa transfer` would need a log per wallet. There are 2^22 logs for 220M wallets, each first transfer would take two transactions and a deposit, and it would evict the wallet's chosen ids. Orders, drafts and chains below version 7 need a record of the signed transaction in any case. So a command without `--payment-id` keeps that record, which lost everything about payouts. One rule replaces the matching: a payment with an id is refused while an equal one without an id is unresolved.
+
+## A payout's records
+
+Imported ids hold them, with the value as the terms hash: the name with its id scheme and rows, each amendment, and the first name that had these rows. The command reads them first, but then imports them too, so the ledger repeats the comparison if a node hides them or two runs race. The first draft gave a migrated payout's record an id of its own. A node that hid it would have made the payout new, with other row ids, so it now takes the id of the name.
+
+Old files may repeat a payee, and a journal knows only its signed rows. Numbering the repeated rows would shift under an amendment. A migrated payout therefore keeps the journal's identity of a row, its content, and cannot be amended.
+
+An old payout's name was its path, and the new command needs `--id`, so a user would naturally give an interrupted payout a new name. The migration therefore records each paid row a second time, without the name, and a new payout looks those up.
+
+## The migration's guard
+
+No program can find a store or a journal on another machine. So on a chain that began below version 7, a used wallet pays no name until its log has a marker id. The log's mere existence was the first idea, but an interrupted import would then pass. A successor's genesis does not show the first chain's version, so there the guard is off, and the manual requires repeating the import.
