@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytemuck::Pod;
+use mesa_memory::{PackedTables, Record, SharedTable};
 use mesa_types::catalog::{MarketOpening, wrap_markets_root};
 use mesa_types::merkle::{ARITY, DEPTH};
 use mesa_types::sequence::wrap_holds_root;
@@ -22,6 +23,26 @@ const RECEIPT_TASK_DEPTH: usize = 4;
 
 /// Computes `state_hash` on the global rayon pool, with little extra memory.
 pub fn compute_state_hash(tables: &StateTables) -> Hash {
+    hash_tables(commit_hashed(&tables.wallets), commit_leaves(bytemuck::cast_slice(&tables.accounts)), tables)
+}
+
+/// Like [`compute_state_hash`], while nothing writes the base tables.
+pub fn compute_packed_state_hash(PackedTables { base, others }: &PackedTables) -> Hash {
+    fn copy_range<R: Record>(table: &SharedTable<R>, range: Range<usize>) -> Vec<R> {
+        let mut records = vec![R::zeroed(); range.len()];
+        table.copy_records(range.start, &mut records);
+        records
+    }
+    let wallets =
+        commit_ranges(base.wallets.get_length(), |range| hash_slice(&copy_range(&base.wallets, range)));
+    let accounts = commit_ranges(base.accounts.get_length(), |range| {
+        copy_range(&base.accounts, range).into_iter().map(bytemuck::cast).collect()
+    });
+    hash_tables(wallets, accounts, others)
+}
+
+/// Ignores the wallets and accounts of `tables`.
+fn hash_tables(wallets: TableCommitment, accounts: TableCommitment, tables: &StateTables) -> Hash {
     let market_leaves: Vec<Hash> = (tables.markets.iter())
         .map(|market| {
             let (seats, orders) = (commit_hashed(&market.seats), commit_hashed(&market.orders));
@@ -39,8 +60,8 @@ pub fn compute_state_hash(tables: &StateTables) -> Hash {
     ];
     let commitment = StateCommitment {
         global: tables.global,
-        wallets: commit_hashed(&tables.wallets),
-        accounts: commit_leaves(bytemuck::cast_slice(&tables.accounts)),
+        wallets,
+        accounts,
         assets: commit_leaves(bytemuck::cast_slice(&tables.assets)),
         holds: TableCommitment { root: wrap_extension_tables(holds.root, &extensions), ..holds },
         markets: commit_leaves(&market_leaves),
@@ -96,22 +117,25 @@ pub(crate) fn hash_receipts(receipts: &ReceiptList, range: Range<usize>) -> Vec<
     mesa_crypto::hash_inputs(&Vec::from_iter(receipts.map(|receipt| receipt.as_bytes())))
 }
 
+fn commit_ranges(length: usize, get_leaves: impl Fn(Range<usize>) -> Vec<Hash> + Sync) -> TableCommitment {
+    TableCommitment { length: length as u32, root: compute_root(length, TASK_DEPTH, get_leaves) }
+}
+
 fn commit_leaves(leaves: &[Hash]) -> TableCommitment {
-    TableCommitment {
-        length: leaves.len() as u32,
-        root: compute_root(leaves.len(), TASK_DEPTH, |range| leaves[range].to_vec()),
-    }
+    commit_ranges(leaves.len(), |range| leaves[range].to_vec())
 }
 
 fn commit_hashed<R: Pod + Sync>(records: &[R]) -> TableCommitment {
-    let root = compute_root(records.len(), TASK_DEPTH, |range| {
-        let mut leaves = vec![Hash::ZERO; range.len()];
-        for (batch, outputs) in records[range].chunks(BATCH_SIZE).zip(leaves.chunks_mut(BATCH_SIZE)) {
-            hash_records(batch.iter().copied(), outputs);
-        }
-        leaves
-    });
-    TableCommitment { length: records.len() as u32, root }
+    commit_ranges(records.len(), |range| hash_slice(&records[range]))
+}
+
+/// Returns the leaves of records that are not their own.
+fn hash_slice<R: Pod>(records: &[R]) -> Vec<Hash> {
+    let mut leaves = vec![Hash::ZERO; records.len()];
+    for (batch, outputs) in records.chunks(BATCH_SIZE).zip(leaves.chunks_mut(BATCH_SIZE)) {
+        hash_records(batch.iter().copied(), outputs);
+    }
+    leaves
 }
 
 fn compute_root(

@@ -34,7 +34,9 @@ mod tree_loader;
 mod undo;
 mod vacancy;
 
-pub use commitment::{compute_receipts_hash, compute_receipts_hash_on_pool, compute_state_hash};
+pub use commitment::{
+    compute_packed_state_hash, compute_receipts_hash, compute_receipts_hash_on_pool, compute_state_hash,
+};
 pub use entry::{Entry, VerifiedTransaction, WriteSet};
 #[cfg(feature = "fault-injection")]
 pub use fault::LedgerFault;

@@ -168,6 +168,13 @@ impl PackedTables {
             others: StateTables { wallets: Vec::new(), accounts: Vec::new(), ..tables },
         }
     }
+
+    /// Advances the whole state by one block. See [`BaseTables::apply_delta`].
+    pub fn apply_delta(&mut self, delta: &StateDelta) {
+        self.base.apply_delta(delta);
+        let (wallets, accounts) = Default::default();
+        self.others.apply_delta(&StateDelta { wallets, accounts, ..delta.clone() });
+    }
 }
 
 #[cfg(test)]

@@ -12,7 +12,7 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, bail, ensure};
 use mesa_consensus::EvidenceVerifier;
 use mesa_storage::salvage::{SalvagedItem, salvage_snapshots};
-use mesa_storage::{BlockTimeRule, Snapshot, SnapshotHeader};
+use mesa_storage::{BlockTimeRule, PackedSnapshot, SnapshotHeader};
 use mesa_types::predecessor::Predecessor;
 use mesa_types::{BlockId, Genesis, PublicKey, ScheduledSet, Slot, ValidatorId};
 use mesa_validator::FileLock;
@@ -53,7 +53,7 @@ pub(crate) struct ChainRequest<'a> {
 
 pub(crate) struct RecoveredChain {
     /// The state after the tip.
-    pub state: Snapshot,
+    pub state: PackedSnapshot,
     pub rules_version: u8,
     pub block_time_ms: u64,
     /// The sets up to the latest that `state` has scheduled.
@@ -200,7 +200,8 @@ pub(crate) fn recover_chain(replayer: &Replayer<'_>, request: &ChainRequest<'_>)
             search.scan_sources(&sets)?;
             continue;
         }
-        let (actual, expected) = (mesa_ledger::compute_state_hash(&replay.state.tables), header.state_hash);
+        let (actual, expected) =
+            (mesa_ledger::compute_packed_state_hash(&replay.state.tables), header.state_hash);
         ensure!(
             actual == expected,
             "the state at height {tip_height} has hash {actual}, expected {expected}"

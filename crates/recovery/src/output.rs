@@ -12,11 +12,11 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use mesa_memory::PackedTables;
 use mesa_node::{NodeSettings, read_genesis};
 use mesa_storage::segments::{GenesisState, SegmentDirectory, resolve_genesis_path};
-use mesa_storage::{Checkpoints, DataDirectory, Snapshot, SnapshotHeader};
+use mesa_storage::{Checkpoints, DataDirectory, PackedSnapshot, SnapshotHeader};
 use mesa_types::predecessor::{Predecessor, StakedKey};
-use mesa_types::state::StateTables;
 use mesa_types::{BlockId, ChainId, Genesis, ValidatorId, ValidatorSet};
 use mesa_validator::Tuning;
 use mesa_validator::retirement::{STATEMENT_DIRECTORY, compute_statement_stake, write_log_owners};
@@ -296,7 +296,7 @@ fn list_superseded_chains(attempts: &[Attempt]) -> Vec<(ChainId, Vec<StakedKey>)
 fn write_genesis(
     directory: &Path,
     successor: Successor,
-    tables: StateTables,
+    tables: PackedTables,
     previous_peers: &[String],
 ) -> Result<RecoveryReport> {
     let Successor { genesis, members, cancelled_set_number, .. } = successor;
@@ -304,7 +304,7 @@ fn write_genesis(
         true => previous_peers.get(id.to_index()).cloned().unwrap_or_default(),
         false => String::from_utf8_lossy(&member.address).into(),
     }));
-    let snapshot = Snapshot { header: SnapshotHeader::from_genesis(&genesis), tables };
+    let snapshot = PackedSnapshot { header: SnapshotHeader::from_genesis(&genesis), tables };
     GenesisState::write_snapshot(snapshot, &directory.join(SNAPSHOT_FILE))?;
     for (name, text) in [
         (GENESIS_FILE, serde_json::to_string_pretty(&genesis)?),

@@ -3,13 +3,17 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use crossbeam_channel::{Receiver, bounded};
-use mesa_guard::{BaseState, Guard, GuardConfig, GuardEvent, StartError};
+use mesa_guard::{Guard, GuardConfig, GuardEvent, SharedState, StartError};
+use mesa_ledger::TreeLoader;
+use mesa_node::store::verify_snapshot_file;
 use mesa_storage::salvage::Content;
-use mesa_storage::{Snapshot, SnapshotHeader, StorageError};
+use mesa_storage::{PackedSnapshot, RecordObserver, SnapshotHeader, StorageError};
 use mesa_types::block::MAX_SUPPORTED_RULES_VERSION;
+use mesa_types::state::{Account, Wallet};
 use mesa_types::{BlockId, ExecutedBlock, Genesis, GenesisValidators, ScheduledSet, ValidatorSet};
 
 use crate::index::{ChainEntry, Index};
@@ -27,7 +31,7 @@ pub(crate) struct Replayer<'a> {
 
 pub(crate) struct Replay {
     /// The state after the last executed block.
-    pub state: Snapshot,
+    pub state: PackedSnapshot,
     /// The snapshot's validator set, and those that the blocks scheduled.
     pub sets: Vec<ValidatorSet>,
     /// The latter, each with the height of its block.
@@ -47,20 +51,13 @@ impl Replayer<'_> {
         last_height: u64,
         keeps_receipts: bool,
     ) -> Result<Result<Replay, String>> {
-        let state = match Snapshot::read(&base.path) {
-            Ok(state) if state.header != base.header => return Ok(Err("it is of another block".into())),
-            Err(error) if error.is_damage() || matches!(error, StorageError::Version { .. }) => {
-                return Ok(Err(error.to_string()));
-            }
-            result => result?,
-        };
-        let (guard, events) = match self.start_guard(&state, &base.path) {
-            Err(error @ (StartError::Genesis(_) | StartError::Thread(_))) => bail!(error),
-            Err(error) => return Ok(Err(error.to_string())),
+        let (state, guard, events) = match self.start_guard(base)? {
             Ok(started) => started,
+            Err(reason) => return Ok(Err(reason)),
         };
-        let set = state.tables.governance.as_ref().map(|governance| governance.set.clone());
-        let wallet_counts = BTreeMap::from([(base.header.height, state.tables.wallets.len() as u32)]);
+        let set = state.tables.others.governance.as_ref().map(|governance| governance.set.clone());
+        let count_wallets = |state: &PackedSnapshot| state.tables.base.wallets.get_length() as u32;
+        let wallet_counts = BTreeMap::from([(base.header.height, count_wallets(&state))]);
         let mut replay = Replay {
             state,
             sets: Vec::from_iter(set),
@@ -106,10 +103,12 @@ impl Replayer<'_> {
             if keeps_receipts {
                 index.add_receipts(result, Content::Inline(executed.receipts.as_bytes().to_vec()))?;
             }
-            let wallet_count = replay.state.tables.wallets.len();
+            let wallet_count = count_wallets(&replay.state);
+            // The wait ends once the guard has taken the finalization, or has stopped.
+            while !replay.state.tables.base.wait_for_next_height(Duration::from_secs(1)) {}
             replay.state.tables.apply_delta(&executed.delta);
-            if replay.state.tables.wallets.len() != wallet_count {
-                replay.wallet_counts.insert(header.height, replay.state.tables.wallets.len() as u32);
+            if count_wallets(&replay.state) != wallet_count {
+                replay.wallet_counts.insert(header.height, count_wallets(&replay.state));
             }
             replay.state.header = SnapshotHeader::new(index.chain_id, header.slot, header.height, result);
             if let Some(scheduled) = &executed.delta.scheduled_set {
@@ -119,26 +118,68 @@ impl Replayer<'_> {
         }
     }
 
-    fn start_guard(
-        &self,
-        state: &Snapshot,
-        snapshot_path: &Path,
-    ) -> Result<(Guard, Receiver<GuardEvent>), StartError> {
+    /// Loads `base`, and starts both executors on it. The inner error says why the snapshot is unusable.
+    fn start_guard(&self, base: &SnapshotFile) -> Result<Result<StartedGuard, String>> {
+        // The load itself scans the invariants only of a genesis.
+        let (loaded, scan) = std::thread::scope(|scope| {
+            let scan = (base.header.height > 0).then(|| scope.spawn(|| verify_snapshot_file(&base.path)));
+            let loaded = PackedSnapshot::read_with_auditor::<PrimaryTrees>(&base.path);
+            (loaded, scan.map_or(Ok(()), |scan| scan.join().expect("the scan does not panic")))
+        });
+        let (state, auditor, PrimaryTrees(trees)) = match loaded {
+            Ok((state, ..)) if state.header != base.header => {
+                return Ok(Err("it is of another block".into()));
+            }
+            Err(error @ (StorageError::Version { .. } | StorageError::Inconsistent { .. })) => {
+                return Ok(Err(error.to_string()));
+            }
+            Err(error) if error.is_damage() => return Ok(Err(error.to_string())),
+            result => result?,
+        };
+        if let Err(reason) = scan {
+            return Ok(Err(reason));
+        }
         let config = GuardConfig {
             uses_library_verifier: true,
             strategy: mesa_validator::Tuning::default().execution_strategy,
             incident_directory: self.incident_directory.to_owned(),
         };
-        let base = BaseState {
+        let shared = SharedState {
             genesis: &GenesisValidators::new(self.genesis),
             genesis_json: &serde_json::to_vec(self.genesis).expect("a genesis has only string keys"),
             tables: &state.tables,
+            trees,
+            auditor,
+            // No block is at fault, so none may be given up for it.
+            handle_corruption: Box::new(|mismatch| panic!("{mismatch}; run the command again")),
             result: state.header.get_result(),
-            open_diff: mesa_storage::open_diff_snapshot,
-            snapshot_path,
         };
         let (sender, events) = bounded(EVENT_CAPACITY);
-        Ok((Guard::start(config, self.index.chain_id, base, move |event| drop(sender.send(event)))?, events))
+        match Guard::start_on_base(config, self.index.chain_id, shared, move |event| drop(sender.send(event)))
+        {
+            Ok(guard) => Ok(Ok((state, guard, events))),
+            Err(error @ (StartError::Genesis(_) | StartError::Thread(_))) => bail!(error),
+            Err(error) => Ok(Err(error.to_string())),
+        }
+    }
+}
+
+/// The state, whose base tables the replay must advance, and the guard that reads them.
+type StartedGuard = (PackedSnapshot, Guard, Receiver<GuardEvent>);
+
+struct PrimaryTrees(TreeLoader);
+
+impl RecordObserver for PrimaryTrees {
+    fn new(wallet_count: u32, account_count: u32) -> Self {
+        Self(TreeLoader::new(wallet_count, account_count))
+    }
+
+    fn observe_wallets(&self, first_index: u32, wallets: &[Wallet]) {
+        self.0.add_wallets(first_index, wallets);
+    }
+
+    fn observe_accounts(&self, first_index: u32, accounts: &[Account]) {
+        self.0.add_accounts(first_index, accounts);
     }
 }
 

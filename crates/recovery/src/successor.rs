@@ -1,6 +1,7 @@
 //! Builds the genesis of a successor from the predecessor's last state.
 
 use anyhow::{Context, Result, ensure};
+use mesa_memory::PackedTables;
 use mesa_storage::SnapshotHeader;
 use mesa_types::genesis::GENESIS_VERSION;
 use mesa_types::predecessor::{InheritedWallets, Predecessor, RetirementQuorum, StakedKey};
@@ -70,9 +71,10 @@ pub(crate) fn list_signing_sets(chain: &RecoveredChain) -> &[ValidatorSet] {
 }
 
 /// Takes the state of `chain`, and converts it to that of a new chain.
-pub(crate) fn take_tables(chain: &mut RecoveredChain) -> StateTables {
-    let mut tables = StateTables { governance: None, ..std::mem::take(&mut chain.state.tables) };
-    rebase_slots(&mut tables, chain.state.header.slot);
+pub(crate) fn take_tables(chain: &mut RecoveredChain) -> PackedTables {
+    let mut tables = std::mem::replace(&mut chain.state.tables, PackedTables::new(0, StateTables::default()));
+    tables.others.governance = None;
+    rebase_slots(&mut tables.others, chain.state.header.slot);
     tables
 }
 
@@ -80,7 +82,7 @@ pub(crate) fn take_tables(chain: &mut RecoveredChain) -> StateTables {
 pub(crate) fn build_successor(
     previous: &Genesis,
     chain: &RecoveredChain,
-    tables: &mut StateTables,
+    tables: &mut PackedTables,
     inputs: GenesisInputs<'_>,
 ) -> Result<Successor> {
     let header @ SnapshotHeader { chain_id, height, slot, block_id, .. } = chain.state.header;
@@ -108,7 +110,7 @@ pub(crate) fn build_successor(
         (0..).map(ValidatorId).zip(set.members.iter().cloned()).filter(|(_, member)| is_kept(member)),
     );
     if membership.uses_scheduled_set {
-        tables.global.min_fee = set.min_fee;
+        tables.others.global.min_fee = set.min_fee;
     }
     let mut inherited_wallets = previous.list_inherited_wallets();
     inherited_wallets
@@ -116,7 +118,7 @@ pub(crate) fn build_successor(
     let genesis = Genesis {
         version: GENESIS_VERSION,
         name: inputs.name.to_owned(),
-        state_hash: mesa_ledger::compute_state_hash(tables),
+        state_hash: mesa_ledger::compute_packed_state_hash(tables),
         validators: members.iter().map(|(_, member)| member.info.clone()).collect(),
         rules_version: Some(chain.rules_version),
         predecessor: Some(Predecessor {

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use bytemuck::Pod;
 use mesa_auditor::segments::compute_state_hash;
+use mesa_memory::PackedTables;
 use mesa_types::state::{Account, StateTables, Wallet};
 use mesa_types::{BlockId, BlockResult, ChainId, Hash, Slot};
 use parking_lot::Mutex;
@@ -15,7 +16,7 @@ use super::{
 };
 use crate::error::{IoContext, Result, StorageError};
 use crate::files::{self, TEMPORARY_SUFFIX};
-use crate::{Snapshot, SnapshotContent, SnapshotHeader, SnapshotSidecar};
+use crate::{PackedSnapshot, Snapshot, SnapshotContent, SnapshotHeader, SnapshotSidecar};
 
 pub(crate) const WALLET_TABLE: u32 = 0;
 pub(crate) const ACCOUNT_TABLE: u32 = 1;
@@ -47,24 +48,26 @@ fn fill_page<R: Pod>(fill_records: FillRecords<'_, R>, page: Page, bytes: &mut [
     bytes.copy_from_slice(bytemuck::cast_slice(&records));
 }
 
-fn copy_records<R: Pod>(table: &[R], first_index: u32, records: &mut [R]) {
-    records.copy_from_slice(&table[first_index as usize..][..records.len()]);
-}
-
 impl GenesisState<'_> {
     /// Writes the genesis `snapshot` to `path`, as a file or, if it is large, as a directory.
-    pub fn write_snapshot(mut snapshot: Snapshot, path: &Path) -> Result<()> {
-        let StateTables { wallets, accounts, .. } = &mut snapshot.tables;
-        if !Self::is_large(wallets.len() as u64, accounts.len() as u64) {
-            return snapshot.write(path);
+    pub fn write_snapshot(snapshot: impl Into<PackedSnapshot>, path: &Path) -> Result<()> {
+        let PackedSnapshot { header, tables: PackedTables { base, others } } = snapshot.into();
+        let (wallet_count, account_count) = (base.wallets.get_length(), base.accounts.get_length());
+        if !Self::is_large(wallet_count as u64, account_count as u64) {
+            let wallets = (0..).map_while(|index| base.wallets.get_record(index)).collect();
+            let accounts = (0..).map_while(|index| base.accounts.get_record(index)).collect();
+            return Snapshot { header, tables: StateTables { wallets, accounts, ..others } }.write(path);
         }
-        let (wallets, accounts) = (std::mem::take(wallets), std::mem::take(accounts));
         let state = GenesisState {
-            tables: snapshot.tables,
-            wallets: (wallets.len() as u32, &|index, records| copy_records(&wallets, index, records)),
-            accounts: (accounts.len() as u32, &|index, records| copy_records(&accounts, index, records)),
+            tables: others,
+            wallets: (wallet_count as u32, &|index, records| {
+                base.wallets.copy_records(index as usize, records)
+            }),
+            accounts: (account_count as u32, &|index, records| {
+                base.accounts.copy_records(index as usize, records)
+            }),
         };
-        state.write_segments(path, |_| Ok(snapshot.header))
+        state.write_segments(path, |_| Ok(header))
     }
 
     /// Whether a state of this size is written with [`Self::write_segments`].
@@ -221,6 +224,10 @@ mod tests {
 
     use super::*;
     use crate::GenesisSnapshot;
+
+    fn copy_records<R: Pod>(table: &[R], first_index: u32, records: &mut [R]) {
+        records.copy_from_slice(&table[first_index as usize..][..records.len()]);
+    }
 
     #[test]
     fn a_genesis_directory_has_its_tables_and_is_copied_by_hard_links() {
