@@ -39,3 +39,12 @@ A slow link is fast once it is idle, so its round trip cannot show when to retur
 | It sends a batch three times per site | 16 connections whose timers differed passed alone, and failed in the others' trial. Two seconds had a p99 of 332 and 502 |
 | It waits until half of its site is ready to try that peer | The 8 connections to one peer passed alone: 190 and 252 |
 | **It waits for half of all connections between the two sites** | No change after the first 128, and a p99 of 100 to 124 in each of ten seconds |
+
+## Leaders
+
+S6 already selects leaders by their round trip to a quorum, and its pings take the detour. It keeps the minimum of eight samples per peer, so it follows a cut after about 13 s.
+We planned to make that faster, and did not: the cut raises Frankfurt's round trip to the median's, after which all five sites lead, at the same p50 within 3 ms. A validator that no detour reaches is silent, and is replaced as before.
+
+## A site and one more validator
+
+No relay reaches a validator that is down, so at most 3 detours started, and ended again. At 300,000 tx/s, two runs had gaps of 80 and 210 ms. From 0.5 s after the loss, the worst site's half seconds had a p99 of 116 to 131.

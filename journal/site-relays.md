@@ -38,3 +38,10 @@ With 13 relays that drop everything, the first half second had a p99 of 228, and
 
 **Packet loss.** With 1% loss, relays had 96 / 139 against 81 / 121. A lost packet now delays a whole site for a round trip, where another member used to supply the batch. Replacing the relay does not help, since the next one has the same link.
 A site now gets direct copies for 20 s once three of its relays have failed within 3 s. After 2 s, the half seconds then had 82 / 112 to 129, and one 164.
+
+## What a relay can still do
+
+A relay that drops a batch makes its site request it from the leader. If those validators and the liars have over 1/3 of the stake in two of that leader's windows, it [suspects the lane](faulty-origins.md), and names its batches a round trip later.
+13 liars could already cause that with one late honest validator, and a relay gets one attempt of about 100 ms before the origin moves on. No simulated run showed it, but their liars served the site's requests, and sent no false ones.
+
+The signed relays of long lanes remain for networks of one site, and for peers of 0.5.0. The envelope could replace them once no such peer is left.

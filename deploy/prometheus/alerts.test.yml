@@ -18,6 +18,7 @@ tests:
       - { series: 'mesa_invalid_signatures_total{job="mesa"}', values: 0x60 }
       - { series: 'mesa_invalid_blocks_total{job="mesa"}', values: 0x60 }
       - { series: 'mesa_connected_peers{job="mesa"}', values: 39x60 }
+      - { series: 'mesa_network_detoured_peers{job="mesa"}', values: 0x60 }
       - { series: 'mesa_validators{job="mesa"}', values: 40x60 }
       - { series: 'mesa_timeouts_total{job="mesa"}', values: 0+10x60 }
       - { series: 'mesa_stage_seconds_bucket{job="mesa",stage="log_write",le="0.01"}', values: 0+100x60 }
@@ -70,6 +71,7 @@ tests:
       - { series: 'mesa_invalid_signatures_total{job="mesa"}', values: 0x50 1x9 }
       - { series: 'mesa_invalid_blocks_total{job="mesa"}', values: 0x60 }
       - { series: 'mesa_connected_peers{job="mesa"}', values: 28x60 }
+      - { series: 'mesa_network_detoured_peers{job="mesa"}', values: 8x60 }
       - { series: 'mesa_validators{job="mesa"}', values: 40x60 }
       - { series: 'mesa_timeouts_total{job="mesa"}', values: 0+100x60 }
       - { series: 'mesa_stage_seconds_bucket{job="mesa",stage="log_write",le="0.01"}', values: 0+50x60 }
@@ -116,6 +118,7 @@ tests:
           - { labels: '{alertname="MesaSerialMode"}', value: 1 }
           - { labels: '{alertname="MesaPeerMisbehavior"}', value: 1 }
           - { labels: '{alertname="MesaFewPeers"}', value: 1 }
+          - { labels: '{alertname="MesaDetours"}', value: 1 }
           - { labels: '{alertname="MesaFrequentTimeouts"}', value: 1 }
           - { labels: '{alertname="MesaSlowDisk"}', value: 1 }
           - { labels: '{alertname="MesaMempoolNearlyFull"}', value: 1 }

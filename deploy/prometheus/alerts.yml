@@ -89,6 +89,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reaches less than 80% of the validators."
 
+      - alert: MesaDetours
+        expr: mesa_network_detoured_peers > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} reaches {{ $value }} validators through a relay, because their connections are cut or slow."
+
       - alert: MesaFrequentTimeouts
         expr: 4 * rate(mesa_timeouts_total[5m]) > ignoring (level) 0.2 * deriv(mesa_slot{level="certified"}[5m])
         for: 10m

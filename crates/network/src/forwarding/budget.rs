@@ -9,6 +9,8 @@ use rustc_hash::FxHashMap;
 const ORIGIN_BYTES_PER_SECOND: u32 = 48 << 20;
 /// Among 40 validators, a relay's mean share is 70 MB/s at 600,000 tx/s.
 const TOTAL_BYTES_PER_SECOND: u32 = 128 << 20;
+/// A burst then fits into the queue of the consensus channel, and displaces none of the relay's own frames.
+const TARGET_BYTES_PER_SECOND: u32 = 19 << 20;
 /// The frames from one origin to one target. An honest origin on a detour sends about 300.
 const PAIR_FRAMES_PER_SECOND: u32 = 600;
 /// It leaves a part of each connection's 10,000 frames a second to the relay's own.
@@ -34,6 +36,7 @@ impl RateLimit {
 pub(super) struct RelayBudget {
     total_bytes: RateLimit,
     origin_bytes: FxHashMap<ValidatorId, RateLimit>,
+    target_bytes: FxHashMap<ValidatorId, RateLimit>,
     target_frames: FxHashMap<ValidatorId, RateLimit>,
     pair_frames: FxHashMap<(ValidatorId, ValidatorId), RateLimit>,
 }
@@ -50,6 +53,7 @@ impl RelayBudget {
         let charges = [
             (&mut self.total_bytes, byte_count, TOTAL_BYTES_PER_SECOND),
             (self.origin_bytes.entry(origin).or_default(), byte_count, ORIGIN_BYTES_PER_SECOND),
+            (self.target_bytes.entry(target).or_default(), byte_count, TARGET_BYTES_PER_SECOND),
             (self.target_frames.entry(target).or_default(), 1, TARGET_FRAMES_PER_SECOND),
             (self.pair_frames.entry((origin, target)).or_default(), 1, PAIR_FRAMES_PER_SECOND),
         ];

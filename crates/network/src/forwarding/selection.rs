@@ -135,7 +135,12 @@ impl Forwarder {
     /// A relay's round trip is that of its site's median member, so a false claim attracts no traffic.
     pub(super) fn select_detour(&self, now: Duration, target: ValidatorId) -> Option<Detour> {
         let Peer { link, deliveries, .. } = self.get_peer(target)?;
-        if link.detour.is_none() && link.get_round_trip(now)? <= DETOUR_MARGIN {
+        let direct_round_trip = link.get_round_trip(now)?;
+        let is_faster = |relay| {
+            self.compute_detour_round_trip(now, relay, target)
+                .is_some_and(|time| time + DETOUR_MARGIN / 2 < direct_round_trip)
+        };
+        if link.detour.is_none() && !self.iter_neighbors().any(is_faster) {
             return None;
         }
         let mut candidates = Vec::new();

@@ -307,14 +307,19 @@ fn failed_peer_causes_no_detour() {
 }
 
 #[test]
-fn relay_limits_the_copies_of_one_origin() {
-    let mut network = Network::new();
-    network.filter = Box::new(|_, from, to, frame| {
-        let copy_count = if (from, to) == (0, 4) && frame.len() > BATCH_BYTES { 1_000 } else { 1 };
-        vec![(0, frame); copy_count]
-    });
-    network.copies.clear();
-    network.run_for(100);
-    let copy_count = network.copies.iter().filter(|copy| **copy == (4, 5)).count();
-    assert!((60..=120).contains(&copy_count), "the relay sent {copy_count} copies");
+fn relay_limits_the_frames_and_the_bytes_of_one_origin() {
+    for (batch_bytes, expected_counts) in [(BATCH_BYTES, 60..=120), (100_000, 20..=40)] {
+        let mut network = Network { batch_bytes, ..Network::new() };
+        network.filter = Box::new(|_, from, to, frame| {
+            let copy_count = if (from, to) == (0, 4) && frame.len() > BATCH_BYTES { 200 } else { 1 };
+            vec![(0, frame); copy_count]
+        });
+        network.copies.clear();
+        network.run_for(100);
+        let copy_count = network.copies.iter().filter(|copy| **copy == (4, 5)).count();
+        assert!(
+            expected_counts.contains(&copy_count),
+            "the relay sent {copy_count} copies of {batch_bytes} bytes"
+        );
+    }
 }

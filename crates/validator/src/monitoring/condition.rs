@@ -70,7 +70,8 @@ pub(crate) fn get_validator_condition(node: &ValidatorNode) -> Condition {
 /// An overlay reaches a quorum through its neighbors, so only a mesh needs these connections.
 fn has_quorum_connection(node: &ValidatorNode) -> bool {
     let committee = node.get_committee();
-    let is_reachable = |id: &_| *id == node.validator || node.peer_sender.network.is_connected(*id);
+    let network = &node.peer_sender.network;
+    let is_reachable = |id: &_| *id == node.validator || network.is_connected(*id) || network.has_detour(*id);
     let stakes = list_members(&committee).into_iter().filter(is_reachable).map(|id| committee.get_stake(id));
     node.membership.identity.genesis.validators.len() > MAX_FULL_MESH_VALIDATORS
         || stakes.sum::<u64>() >= committee.get_quorum_stake()
