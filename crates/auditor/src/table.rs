@@ -104,6 +104,15 @@ impl<T: Pod, I: Deref<Target = [u32]>, R: Deref<Target = [T]>> ChangeLists<I, R>
         }
     }
 
+    /// Gives `records`, which are those from `first_index` after the block, their prior values.
+    pub fn restore_records(&self, first_index: u32, records: &mut [T]) {
+        let start = self.indexes.partition_point(|index| *index < first_index);
+        for (index, before) in self.indexes[start..].iter().zip(&self.before[start..]) {
+            let Some(record) = records.get_mut((index - first_index) as usize) else { break };
+            *record = *before;
+        }
+    }
+
     /// Yields the index, the prior value and the new value of each changed record.
     pub fn iter_pairs(&self) -> impl Iterator<Item = (u32, &T, &T)> {
         let values = self.before.iter().zip(self.after.iter());

@@ -120,6 +120,12 @@ impl GroupSource for Base {
     }
 }
 
+/// Returns 0 on other systems than Linux.
+fn get_resident_bytes() -> u64 {
+    let text = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
+    4096 * text.split(' ').nth(1).map_or(0, |page_count| page_count.parse().unwrap())
+}
+
 /// Every wallet has `key`. Wallet 0 is the operator and every issuer, and market 0 trades asset 1 for asset 2. With a
 /// `min_fee` of 0, the busy wallets pay no fees, and so never run out of funds.
 pub fn load_state(wallet_count: u32, key: [u8; 32]) -> (Auditor, Arc<Base>) {
@@ -149,16 +155,17 @@ pub fn load_state(wallet_count: u32, key: [u8; 32]) -> (Auditor, Arc<Base>) {
     let snapshot =
         [header, global, encode![ASSET_COUNT], assets, encode![0u32, 1u32], market, vec![0; 8]].concat();
 
-    let start = Instant::now();
+    let (start, start_bytes) = (Instant::now(), get_resident_bytes());
     let (hashed, ()) = HashedTables::load(lengths.map(|length| length as usize), |sinks| {
         tables.into_iter().zip(sinks).for_each(|(table, sink)| drop(base.map_pieces(table, sink)))
     })
     .unwrap();
     let auditor = Auditor::load_with_source(&snapshot[..], hashed, base.clone()).unwrap();
     eprintln!(
-        "loaded {wallet_count} wallets in {:.2?} on {} threads",
+        "loaded {wallet_count} wallets in {:.2?} on {} threads, into {} MiB",
         start.elapsed(),
-        rayon::current_num_threads()
+        rayon::current_num_threads(),
+        get_resident_bytes().saturating_sub(start_bytes) >> 20
     );
     (auditor, base)
 }

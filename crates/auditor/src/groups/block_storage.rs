@@ -20,8 +20,8 @@ use crate::prefetch::{prefetch_item, prefetch_struct};
 use crate::records::{Account, Wallet};
 use crate::table::Storage;
 
-/// A helper is woken only for this many chunks, which take about five times as long as its wake-up.
-const CHUNKS_PER_HELPER: usize = 8;
+/// A helper is woken only for this many chunks, or about 400 transfers. With fewer, its wake-up costs more than it gains.
+const CHUNKS_PER_HELPER: usize = 16;
 /// In written records.
 const LOCATION_PREFETCH_DISTANCE: usize = 32;
 

@@ -10,6 +10,7 @@ use rand::{RngExt, SeedableRng};
 use super::{GroupMismatch, GroupSource, GroupedTable};
 use crate::fault::Fault;
 use crate::test_support::instructions::*;
+use crate::test_support::version_7::encode_accept_hold;
 use crate::test_support::{Draft, ZERO, build_snapshot, build_versioned_block, derive_key, encode};
 use crate::{Auditor, BlockResult, CheckedBlock, ExecuteError, HashedTables, SnapshotError, Table};
 use GroupedTable::{Accounts, Wallets};
@@ -118,6 +119,7 @@ struct Pair {
     /// Has its own source.
     reference: Auditor,
     key: [u8; 32],
+    rules_version: u8,
 }
 
 impl Pair {
@@ -133,6 +135,7 @@ impl Pair {
             source,
             reference: Auditor::load_snapshot(snapshot).unwrap(),
             key: derive_key(0),
+            rules_version: 1,
         }
     }
 
@@ -162,7 +165,7 @@ impl Pair {
         let (head, signer) = (self.reference.get_head(), encode![self.key, ZERO, ZERO]);
         let entries =
             Vec::from_iter(drafts.iter().map(|draft| [draft.encode_body(), signer.clone()].concat()));
-        let (header, payload) = build_versioned_block(1, &head, head.slot + 1, &entries);
+        let (header, payload) = build_versioned_block(self.rules_version, &head, head.slot + 1, &entries);
         self.reference
             .get_checker()
             .check_block_with_verdicts(&header, &payload, &vec![true; drafts.len()])
@@ -354,6 +357,16 @@ fn groups_that_no_instruction_names_are_verified() {
     let mut draft = pair.draft_transaction(0, &[], encode_open_account(21, 0));
     draft.writes.extend([(0, 21), (2, 0)]);
     pair.assert_mismatch(&[draft], Accounts, 65);
+}
+
+#[test]
+fn group_that_only_the_invariants_read_is_verified() {
+    // The programs reject the nonce. The invariants copy the payee's wallet all the same.
+    let pair = Pair { rules_version: 7, ..Pair::new(40) };
+    pair.source.flip_byte(Wallets, 21, 0);
+    let draft =
+        Draft { nonce: 5, ..pair.draft_transaction(1, &[4, 64], encode_accept_hold(4, 64, 0, [1; 20])) };
+    pair.assert_mismatch(&[draft], Wallets, 21);
 }
 
 #[test]

@@ -1,8 +1,6 @@
 //! Invariants 12 and 13: the payment logs that a block uses, as numbered sequences of records. Which page holds a record
 //! matters only at the end of the block, when the written pages and records must be exactly those that the logs imply.
 
-use std::ops::Range;
-
 use bytemuck::Zeroable;
 use foldhash::{HashMap, HashSet};
 
@@ -26,16 +24,20 @@ struct Tally {
     stored_record_count: u64,
 }
 
+/// A used page before the block.
+struct OldPage {
+    chain_value: ShortHash,
+    records: [PaymentRecord; PAGE_LENGTH as usize],
+}
+
 pub struct FollowedLog {
     /// `None` while the wallet has no log.
     table_index: Option<u32>,
     /// The record before the block.
     old: PaymentLog,
     pub log: PaymentLog,
-    /// By log index, the earlier records that the block evicts or names, or that lead to one of its positions.
-    old_records: HashMap<u64, PaymentRecord>,
-    /// By `first_index`, the chain values of the pages of `old_records`.
-    old_page_values: HashMap<u64, ShortHash>,
+    /// By `first_index`, the pages that the block evicts, or that hold a record or a position that it names.
+    old_pages: HashMap<u64, Box<OldPage>>,
     /// The block's records, each with the chain value at its index.
     appended: Vec<(ShortHash, PaymentRecord)>,
     /// The positions that were found on the chain.
@@ -53,29 +55,36 @@ impl FollowedLog {
             table_index,
             old: log,
             log,
-            old_records: HashMap::default(),
-            old_page_values: HashMap::default(),
+            old_pages: HashMap::default(),
             appended: Vec::new(),
             valid_positions: HashMap::default(),
             tally: Tally::default(),
         }
     }
 
-    /// Copies the values before the block of `page`, and of those records at `indexes` that it held.
-    fn copy_records(
+    /// Copies the values before the block of `page` and its records.
+    fn copy_page(
         &mut self,
         tables: &Extensions,
         changes: &ExtensionChanges,
-        (page_index, page): (u32, PaymentPage),
-        indexes: Range<u64>,
+        page_index: u32,
+        page: PaymentPage,
     ) {
-        let start = page.get_first_index();
-        self.old_page_values.insert(start, page.chain_value);
-        for index in indexes.start..indexes.end.min(self.old.length) {
-            let table_index = PaymentPage::LENGTH * page_index + (index - start) as u32;
-            let record = changes.payment_records.find_prior_record(&tables.payment_records, table_index);
-            self.old_records.extend(record.map(|record| (index, record)));
-        }
+        let start = PaymentPage::LENGTH * page_index;
+        let Some(records) = tables.payment_records.get(start as usize..).and_then(<[_]>::first_chunk) else {
+            return;
+        };
+        self.old_pages.entry(page.get_first_index()).or_insert_with(|| {
+            let mut copy = Box::new(OldPage { chain_value: page.chain_value, records: *records });
+            changes.payment_records.restore_records(start, &mut copy.records);
+            copy
+        });
+    }
+
+    /// Returns the page of an earlier record, and the record's position in it.
+    fn find_old_page(&self, index: u64) -> Option<(&OldPage, usize)> {
+        let start = self.old.get_page_start(index);
+        Some((self.old_pages.get(&start)?, (index - start) as usize))
     }
 
     /// Returns a record that the log retains now.
@@ -83,7 +92,7 @@ impl FollowedLog {
         match index.checked_sub(self.old.length) {
             _ if index < self.log.first_index => None,
             Some(position) => self.appended.get(usize::try_from(position).ok()?).map(|(_, record)| record),
-            None => self.old_records.get(&index),
+            None => self.find_old_page(index).map(|(page, position)| &page.records[position]),
         }
     }
 
@@ -94,9 +103,12 @@ impl FollowedLog {
                 self.appended.get(position as usize).map_or(self.log.chain_value, |(value, _)| *value),
             );
         }
-        let start = self.old.get_page_start(index);
-        let advance_chain = |value, index| Some(self.old_records.get(&index)?.advance_chain(&value));
-        (start..index).try_fold(*self.old_page_values.get(&start)?, advance_chain)
+        let (page, position) = self.find_old_page(index)?;
+        Some(
+            page.records[..position]
+                .iter()
+                .fold(page.chain_value, |value, record| record.advance_chain(&value)),
+        )
     }
 
     pub fn is_valid_position(&mut self, Position { index, chain_value }: Position) -> bool {
@@ -200,10 +212,10 @@ impl ExpectedLogs {
             let start = page.get_first_index();
             written_pages.insert((page.wallet, start), index);
             if let Some(log) = logs.get_mut(&page.wallet) {
-                log.copy_records(tables, changes, (index, page), start..start + PAGE_LENGTH);
+                log.copy_page(tables, changes, index, page);
             }
         }
-        let copy_old_records = |log: &mut FollowedLog, index: u64, is_position: bool| {
+        let copy_old_page = |log: &mut FollowedLog, index: u64| {
             let (wallet, old) = (log.old.wallet, log.old);
             let start = (old.first_index..old.length).contains(&index).then(|| old.get_page_start(index))?;
             let page_index = written_pages
@@ -211,9 +223,8 @@ impl ExpectedLogs {
                 .copied()
                 .or_else(|| tables.find_payment_page(&old, index))?;
             let page = changes.payment_pages.find_prior_record(&tables.payment_pages, page_index)?;
-            let indexes = if is_position { start..index } else { index..index + 1 };
             (page == PaymentPage::create_used(wallet, start, page.chain_value))
-                .then(|| log.copy_records(tables, changes, (page_index, page), indexes))
+                .then(|| log.copy_page(tables, changes, page_index, page))
         };
         let mut positions = HashSet::default();
         for &entry_index in block.payment_log_indexes.iter() {
@@ -233,11 +244,11 @@ impl ExpectedLogs {
                 continue;
             };
             if positions.insert((wallet, envelope.position.index)) {
-                copy_old_records(log, envelope.position.index, true);
+                copy_old_page(log, envelope.position.index);
             }
             for event in receipt.iter_events().take_while(|_| (receipt.code, receipt.index) != (0, 0)) {
                 if let Event::PaymentRepeated { index, .. } = event {
-                    copy_old_records(log, index, false);
+                    copy_old_page(log, index);
                 }
             }
         }
