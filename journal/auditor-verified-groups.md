@@ -46,7 +46,7 @@ The fixed cost of a block is 0.5% of a slot, so `SubtreeRoots::from_commitment` 
 | All markets' changes in six lists, not six per market, and prefetches of the summaries | At the median of the pairs, 9% of `national` and 5% of `markets`. Three of nine pairs were slower |
 | The books' trees updated tree by tree within a level | 2 to 6% of `markets` |
 | The invariants copy earlier payment records by page, not into a map by record | About 4% of the samples of `id-batches` |
-| Prefetching the books' tree nodes, or the overlay's queue | None; removed |
+| Prefetching the books' tree nodes or the overlay's queue, and spreading a batch's prefetches of ids over its payments | None that the noise resolved; removed |
 
 With one helper from 512 groups, blocks of 300 took 4.4 µs of CPU per transaction, of which the serial thread had 3.5, and ended no sooner. The threshold is now 1,024.
 
