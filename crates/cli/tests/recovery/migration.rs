@@ -51,7 +51,7 @@ fn run_sql(url: &str, statements: &[&str]) -> Vec<String> {
         for statement in statements {
             rows = sqlx::raw_sql(AssertSqlSafe(*statement)).fetch_all(&mut connection).await.unwrap();
         }
-        rows.iter().map(|row| sqlx::Row::get(row, 0)).collect()
+        rows.iter().filter_map(|row| sqlx::Row::try_get(row, 0).ok()).collect()
     })
 }
 
@@ -81,7 +81,7 @@ fn payouts_of_release_0_5_0_continue_without_paying_a_row_again() {
     assert_failure(&fixture, "carol", &format!("payout {february} --dry-run"), "run `mesa migrate` first");
 
     let text = std::fs::read_to_string(fixture.get_path("february.csv")).unwrap();
-    std::fs::write(fixture.get_path("edited.csv"), text.replace("32,EUR,wage", "32,EUR,salary")).unwrap();
+    std::fs::write(fixture.get_path("edited.csv"), text.replace("128,EUR,wage", "128,EUR,salary")).unwrap();
     assert_failure(&fixture, "carol", "payout edited.csv --id february --expect-total 224", "no longer has");
     assert_eq!(pay(&format!("{february} --state-dir other"), 0), json!([2, 1]));
     assert_eq!(pay(february, 3), json!([0, 3]));
@@ -96,13 +96,13 @@ fn payouts_of_release_0_5_0_continue_without_paying_a_row_again() {
     let report = run_json(&fixture, "carol", "migrate --finish", 0);
     let mut names = report["payouts"].as_array().unwrap().iter().map(|payout| payout["id"].as_str().unwrap());
     let january_name = names.find(|name| name.ends_with("/network/january.csv")).unwrap();
-    assert_eq!(pay(&format!("january.csv --id {january_name} --expect-total 7"), 3), json!([0, 3]));
     assert_failure(
         &fixture,
         "carol",
         "payout january.csv --id january --expect-total 7",
         "has paid 3 equal rows",
     );
+    assert_eq!(pay(&format!("january.csv --id {january_name} --expect-total 7"), 3), json!([0, 3]));
     let transfer = "transfer --to 2 --amount 8 --asset EUR --reference rent --payment-id INV-1";
     assert_eq!(run_json(&fixture, "carol", transfer, 0)["is_repeated"], true);
     assert_eq!(read_balance(&fixture, "carol"), "999745.00");

@@ -1,5 +1,6 @@
 //! A payment id applies once, through the library and the commands.
 
+mod faults;
 mod positions;
 
 use std::time::Duration;
