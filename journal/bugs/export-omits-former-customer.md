@@ -40,3 +40,5 @@ The block in which a wallet names the guardian needs no record, however. Pages a
 | `set_guardians` emits an event for each removed guardian, and the history indexes it | Not built. It is complete only from a new rules version on |
 
 **Tests.** `guardian_filter_selects_a_former_customer_up_to_its_removal`, the unit tests of `guardian_removals.rs`, and `python/tests/test_export.py`. The two later fixes have `test_export_fails_once_for_an_unrecorded_customer_without_a_row` and `one_wallet_evicts_only_its_own_removals`.
+
+**Superseded.** From rules version 7 the history [indexes the removals](../postings.md#former-customers), and the separate record is deleted.

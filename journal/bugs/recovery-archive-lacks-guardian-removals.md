@@ -9,3 +9,5 @@
 **Fix.** It copies that source's record, up to the snapshot's height. Those blocks are ancestors of the tip. It reads no other source's record, which may have abandoned blocks, so the archive lacks what that one source lacks.
 
 **Test.** `test_archive_of_a_recovery_has_a_former_customer`.
+
+**Superseded.** From rules version 7 the history [indexes the removals](../postings.md#former-customers), and the separate record is deleted.

@@ -5,9 +5,9 @@
 
 use std::ops::Range;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use mesa_types::{Instruction, Slot, TransactionBody};
+use mesa_types::{BlockClock, Expiry, Instruction, Slot, TransactionBody};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -67,15 +67,25 @@ impl SigningQueue {
     }
 }
 
-/// Returns the earliest slot at which an order or a hold of `instruction` expires, or its scheduled cancel is due.
-fn find_deadline_slot(instruction: &Instruction) -> Option<Slot> {
-    match instruction {
+/// Lowers `earliest` to the expiry of each order, hold and scheduled cancel of `instruction`.
+fn lower_to_expiries(instruction: &Instruction, earliest: &mut BlockClock) {
+    let expiry = match *instruction {
         Instruction::PlaceExpiringOrder { expiry_slot: slot, .. }
         | Instruction::PlaceHold { expiry_slot: slot, .. }
         | Instruction::ExtendHold { expiry_slot: slot, .. }
-        | Instruction::ScheduleCancel { cancel_at_slot: slot, .. } => (slot.0 > 0).then_some(*slot),
-        Instruction::AtomicBatch(parts) => parts.iter().filter_map(find_deadline_slot).min(),
-        _ => None,
+        | Instruction::ScheduleCancel { cancel_at_slot: slot, .. } => Expiry::Slot(slot),
+        Instruction::PlaceTimedOrder { deadline_ms, .. }
+        | Instruction::PlaceTimedHold { deadline_ms, .. }
+        | Instruction::ExtendTimedHold { deadline_ms, .. }
+        | Instruction::RequestAcceptance { deadline_ms, .. }
+        | Instruction::ScheduleTimedCancel { deadline_ms, .. } => Expiry::Deadline(deadline_ms),
+        Instruction::AtomicBatch(ref parts) => {
+            return parts.iter().for_each(|part| lower_to_expiries(part, earliest));
+        }
+        _ => return,
+    };
+    if let Some(expiry) = expiry.to_nonzero() {
+        earliest.lower_to(expiry);
     }
 }
 
@@ -171,7 +181,8 @@ impl Wallet {
             let expiry_slot = self.client.extrapolate_slot(lifetime.saturating_add(allowance));
             let start_time = Instant::now();
             let bodies = build_bodies(expiry_slot.expect("a slot has been read"));
-            let deadline_slot = bodies.iter().filter_map(|body| find_deadline_slot(&body.instruction)).min();
+            let mut earliest_expiries = BlockClock::MAX;
+            bodies.iter().for_each(|body| lower_to_expiries(&body.instruction, &mut earliest_expiries));
             let transactions = self.sign_bodies(bodies).await?;
             let elapsed = start_time.elapsed();
             if elapsed > tolerance {
@@ -180,8 +191,11 @@ impl Wallet {
                 slow_batch.lock().take_if(|(slow_count, _)| *slow_count <= count);
             }
             // Another attempt would use up a near deadline, so a quarter of the lifetime suffices then.
-            let has_near_deadline =
-                deadline_slot.is_some() && deadline_slot <= self.client.extrapolate_slot(lifetime);
+            let has_near_deadline = {
+                let end_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_add(lifetime);
+                let slot = self.client.extrapolate_slot(lifetime).unwrap_or_default();
+                BlockClock { slot, time_ms: end_time.as_millis() as u64 }.has_reached(earliest_expiries)
+            };
             let tolerance =
                 if has_near_deadline { tolerance.max(lifetime - lifetime / 4) } else { tolerance };
             if elapsed <= allowance.saturating_add(tolerance) {

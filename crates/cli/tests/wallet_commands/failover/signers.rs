@@ -114,19 +114,27 @@ fn caller_that_is_cancelled_in_a_shared_batch_frees_its_nonce() {
 fn slow_signer_signs_an_instruction_with_a_near_deadline_once() {
     let shell = Shell::start(1);
     // A batch takes 2.1 s, which is just over a quarter of the lifetime.
-    let count_signer_calls = async |deadline_delay| {
+    let count_signer_calls = async |deadline_delay, is_timed| {
         let (wallet, signer) = open_slow_wallet(&shell, Duration::from_secs(8)).await;
-        let cancel_at_slot = wallet.get_client().estimate_slot_after(deadline_delay).await.unwrap();
+        let client = wallet.get_client();
+        let expiry = match is_timed {
+            true => {
+                mesa_types::Expiry::Deadline(client.estimate_deadline_after(deadline_delay).await.unwrap())
+            }
+            false => mesa_types::Expiry::Slot(client.estimate_slot_after(deadline_delay).await.unwrap()),
+        };
         let mut instructions = vec![build_transfer(); 104];
-        instructions.push(Instruction::ScheduleCancel { market: MarketId(0), cancel_at_slot });
+        instructions.push(mesa_client::build_scheduled_cancel(MarketId(0), expiry));
         wallet.sign_instructions(instructions).await.unwrap();
         signer.batch_sizes.lock().unwrap().len()
     };
     run_test(async {
-        let (near_count, distant_count) = tokio::join!(
-            count_signer_calls(Duration::from_secs(4)),
-            count_signer_calls(Duration::from_secs(3600))
-        );
-        assert_eq!((near_count, distant_count > 1), (1, true));
+        for is_timed in [false, true] {
+            let (near_count, distant_count) = tokio::join!(
+                count_signer_calls(Duration::from_secs(4), is_timed),
+                count_signer_calls(Duration::from_secs(3600), is_timed)
+            );
+            assert_eq!((near_count, distant_count > 1), (1, true), "is_timed: {is_timed}");
+        }
     });
 }
