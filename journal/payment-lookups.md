@@ -24,17 +24,19 @@ That an evicted id is absent rests on the history's index, which is only sampled
 
 ## Measurements
 
-One validator, a release build, data on tmpfs, 1.14M payments in batches of 200, and a log of 131,072 records. The machine was overloaded, so the table has the CPU time of the RPC threads per item, in three runs.
+One validator, a release build, data on tmpfs, 1.14M payments in batches of 200, and a log of 131,072 records. The machine was overloaded, so the table has the CPU time of the RPC threads per item, in three to six runs.
 
 | Read | µs |
 | --- | --- |
 | Retained records | 0.36–0.40 |
-| Evicted records of batches | 1.9–2.4 |
+| Evicted records of batches | 0.76–0.83 |
 | Evicted records of single transfers | 1.6–2.4 |
-| New ids, 4,096 per call, nothing evicted | 5.6–5.8 |
-| The same after eviction | 15–21 |
+| New ids, 4,096 per call, nothing evicted | 5.6–6.2 |
+| The same after eviction | 15–23 |
 | Settled ids in the order of payment, retained or evicted | 10–13 |
-| Evicted ids in random order | 820–1,050 |
+| Evicted ids in random order | 740–1,050 |
 | One new id per call | 210–450 |
+
+Evicted records of batches took 1.9–2.4 µs while each search for 256 records read a whole group of 32 receipts again. A page now uses the rest of the group. One connection with a Python client reads about 700,000 of them a second, without hashing them.
 
 A random id costs the audit of its receipt's whole group. The history's index grew by about 10 bytes per payment, a tenth of its data. Its writer's CPU time at 1M payments a second was not measured.
