@@ -29,6 +29,18 @@ A detour is a route of the transport, so proposals, batches, ACKs, votes, certif
 
 After 8 s at 20 Mbit/s, the direct routes returned 5 s after the repair, and no second exceeded 103.
 
+## On real machines
+
+One run of 40 validators of 8 vCPUs in five sites, at 100,000 tx/s. These are the seconds' p99 in the sites without a starved host:
+
+| Fault | p99 in ms | 0.5.0's median second |
+| --- | --- | --- |
+| One link is cut | 96 to 138 | 215 to 313 |
+| It carries 100 Mbit/s | 98 to 130 | 198 to 243 |
+| A site and one more validator are silent | 102 to 151 | Not run |
+
+The seconds in which a fault began or ended mostly had 190 to 390. Eight load hosts had a longest gap of 267 to 281 ms. The two of one site had 614, against a target of 300, and a p99 of 856 and 1,196 in that second. We did not isolate the cause. Two of the ten load hosts had a median second of 169 and 206 over the whole run, and the worst had seconds of up to 1,450.
+
 ## Flapping
 
 A slow link is fast once it is idle, so its round trip cannot show when to return. At 300,000 tx/s on 100 Mbit/s:

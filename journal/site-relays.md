@@ -34,6 +34,22 @@ Socket writes rise by 1 to 2%. The relay's hop costs nothing, because the leader
 
 With 13 relays that drop everything, the first half second had a p99 of 228, and the later ones 81 to 97. The bytes rose to about 1,500.
 
+## On real machines
+
+40 validators of 8 vCPUs in five sites, with the reference workload at 100,000 tx/s. Each row is **one run of 15 s** on shared hosts, with ten load hosts.
+
+| Route | Each load host's p99, in ms | Each host's median second | Bytes between sites per transaction |
+| --- | --- | --- | --- |
+| Direct | 86 to 125 | 84 to 114 | 5,807 |
+| **Site relays** | 87 to 132 | 87 to 122 | 1,719 |
+| One origin per site, direct | 87 to 119 | 84 to 118 | 6,372 |
+| One origin per site, with site relays | 156 to 266 | 90 to 106 | 2,039 |
+
+The last row had two slow seconds and the most starved validator. The relays' median host was about 5 ms slower than with direct copies, which single runs cannot resolve. One origin per site gained nothing, and gives one lane a fifth of the load, so it is not the default.
+The simulator predicted 1,100 bytes. By subtraction, about 750 of the measured ones do not grow with the load, which would give 1,200 at 300,000 tx/s. That rate was not measured.
+
+**Relays fail when the validators are overloaded.** In three runs above the capacity, they were avoided 6,400 to 8,100 times, against 200 at 100,000 tx/s, and the bytes per confirmed transaction were 3,300 to 4,700. A simulation with twelve slow or starved machines on busy hosts also had 3,700, at a p99 of 330 ms against 399 without relays.
+
 ## What failed
 
 **Packet loss.** With 1% loss, relays had 96 / 139 against 81 / 121. A lost packet now delays a whole site for a round trip, where another member used to supply the batch. Replacing the relay does not help, since the next one has the same link.
