@@ -19,7 +19,7 @@ import time
 from pathlib import Path
 
 GATEWAY_COUNT = 10
-LOAD_SECONDS = 10
+LOAD_SECONDS = 8
 program, fault, *options = sys.argv[1:]
 kind, _, parameters = fault.partition(":")
 sites_path = Path(__file__).parent.parent / "docs/sites.json"
@@ -41,9 +41,9 @@ def pause_process(process_id: int, end_time: float) -> None:
         os.kill(process_id, signal.SIGCONT)
 
 
-start_time = int(time.time()) + 7
+start_time = int(time.time()) + 6
 command = f"{program} bench --local 5 --gateways {GATEWAY_COUNT} --sites {sites_path} --tuning core_count=2 --wallets 20000"
-command += f" --start-at {start_time} --seconds {LOAD_SECONDS} --warmup-seconds 2 --output json"
+command += f" --start-at {start_time} --seconds {LOAD_SECONDS} --warmup-seconds 2 --check skip --output json"
 bench = subprocess.Popen([*command.split(), *options], stdout=subprocess.PIPE)
 time.sleep(start_time + 1 - time.time())
 gateway_ids = list_gateways(bench.pid)
@@ -55,5 +55,7 @@ if kind == "kill":
     for gateway_id in gateway_ids[::2]:
         os.kill(gateway_id, signal.SIGKILL)
 report = json.loads(bench.communicate()[0])
-keys = ["confirm_ms", "read_ms", "worst_second_p99_ms", "submitted", "hedged", "resubmitted_after_failover", "refused", "timed_out"]
-print(json.dumps({"load_average": round(os.getloadavg()[0])} | {key: report.get(key) for key in [*keys, "violations"]}))
+line = f"{fault} {' '.join(options)}: {report['confirm_ms']['p50']:.1f} / {report['confirm_ms']['p99']:.1f} ms"
+line += f", {100 * (report['hedged'] + report['resubmitted_after_failover']) / report['submitted']:.1f}% copies"
+line += f", {report['refused'] + report['timed_out']} misses, {report['gateway_cpu_us_per_transaction']:.0f} us"
+print(line + (f", reads {report['reads']['latency_ms']['p50']:.1f} / {report['reads']['latency_ms']['p99']:.1f}" if "--read-rate" in options else ""))

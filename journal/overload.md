@@ -59,3 +59,19 @@ The pipeline's own gain is unknown: the runs with its switch were bound by the g
 - **A gateway took about 48 µs per transaction**, of which 13 are admission, and a refusal about 8. At 200,000 tx/s it would need ten of these cores. State reads, which are not prefetched, were 6% of admission with 2M accounts.
 - **A validator with 12,000 tx/s spent about 30 µs on each admission**, probably because a batch then has about ten signatures. Collecting for 2 ms while leaders throttle is untried.
 - With 1,000 markets at 1.8 times the capacity, light clients had 133 to 190 ms, and 455 to 831 while the host took CPU time. The makers' own p99 was 0.5 to 2.7 s.
+
+## Nonce gaps on a gateway
+
+An overload left 37,195 transactions pending behind refused nonces. The table of successors forgot a refusal after a while, and then they were admitted as blocked until they expired.
+Now a gateway refuses every transaction behind a missing nonce while its source has been overloaded recently. That needs no memory per refusal. When validators refuse a nonce, the gateway also drops its successors.
+
+| Build | Pending after 32 clients that retry have offered about three times the capacity |
+| --- | --- |
+| Before | 62,000 to 64,000 |
+| Gaps are refused for 5 s after an overload | 3,300 to 60,000. Refused successors are so cheap that the overload ends, and the 5 s pass while the clients still send |
+| Every 1,000 refusals restart the 5 s, for up to a minute | **0 and 0**, and a later light load had no refusal |
+
+The last two runs offered 150,000 tx/s to a gateway with `core_count = 3`, on a host with a load average of 90 to 150. They missed the other targets: the refusals' p99 was 0.2 to 5.8 s, and the light clients' 0.15 to 3.3 s.
+
+On a quiet machine without IFMA, a gateway of 8 cores was offered 200,000 tx/s by six clients that do not retry. It admitted 108,000 to 133,000 at 55 to 59 µs each, against 102,000 to 145,000 before.
+Refusals had a p99 of 300 to 400 ms in the first two seconds, and then of 85 to 100. The gateway still verifies each signature that it admits once more when it executes the block.

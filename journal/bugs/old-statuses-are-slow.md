@@ -31,3 +31,8 @@ Commit 68b84c48 gave an S3 store 128 of each. It was undone, because a model tes
 - No budget charges the blocks that those threads decode. One call for 128 statuses in blocks of large batches took 904 to 1,179 MiB, against 494 to 511 MiB with 32 threads. The manual had omitted that memory, and now states it.
 
 Another attempt needs a timeout that counts only while no request completes, and a bound on the bytes in decoding.
+
+## Second attempt: one prefetch
+
+One prefetch on 512 threads read the pages of all 500 statuses, and searched groups of segments that double in size. With a simulated store of 20 ms per request and a dev build, they took 0.40 to 0.46 s instead of 1.76 to 1.84 s, with about 1,500 requests.
+It is not merged, because it has neither that timeout nor that bound, and four times the threads. It would also miss a target of 0.2 s.

@@ -67,7 +67,38 @@ impl Resource {
 }
 
 /// After this, a client that has abandoned a refused nonce gets `pending` for its successors, and so learns of the gap.
-const GAP_REFUSAL_DURATION: std::time::Duration = std::time::Duration::from_secs(5);
+const GAP_REFUSAL_DURATION: Duration = Duration::from_secs(5);
+/// This many refusals restart [`GAP_REFUSAL_DURATION`]. Refused successors cost so little that they cause no overload.
+const GAP_REFUSAL_RESTART_COUNT: usize = 1_000;
+/// No restart comes later than this after the overload.
+const MAX_GAP_REFUSAL_RESTART_DELAY: Duration = Duration::from_secs(60);
+
+/// The period after an overload in which a source's transactions behind nonce gaps are refused.
+struct GapRefusalPeriod {
+    overload_time: Instant,
+    start_time: Instant,
+    /// Since `start_time`.
+    refused_count: usize,
+}
+
+impl GapRefusalPeriod {
+    fn new(overload_time: Instant) -> Self {
+        Self { overload_time, start_time: overload_time, refused_count: 0 }
+    }
+
+    fn contains_time(&self, now: Instant) -> bool {
+        now < self.start_time + GAP_REFUSAL_DURATION
+    }
+
+    fn record_refusals(&mut self, count: usize, now: Instant) {
+        if self.contains_time(now) && now < self.overload_time + MAX_GAP_REFUSAL_RESTART_DELAY {
+            self.refused_count += count;
+            if self.refused_count >= GAP_REFUSAL_RESTART_COUNT {
+                (self.start_time, self.refused_count) = (now, 0);
+            }
+        }
+    }
+}
 
 /// An amount of each [`Resource`].
 pub(crate) type Usage = [AtomicUsize; Resource::ALL.len()];
@@ -89,8 +120,7 @@ pub(crate) struct Source {
     /// The same for its rate of calls, in microseconds on the table's clock.
     pub call_time_us: AtomicU64,
     pub load: parking_lot::Mutex<SourceLoad>,
-    /// When one of its transactions was last refused for lack of capacity.
-    overload_time: parking_lot::Mutex<Option<Instant>>,
+    gap_refusal_period: parking_lot::Mutex<Option<GapRefusalPeriod>>,
     pub proof_permits: Semaphore,
     pub runtime_turns: Semaphore,
     /// The sum of the connections' `message_bytes`.
@@ -104,7 +134,7 @@ impl Source {
             admission_time: Instant::now().into(),
             call_time_us: 0.into(),
             load: Default::default(),
-            overload_time: None.into(),
+            gap_refusal_period: None.into(),
             usage: Usage::default(),
             service_times: Default::default(),
             proof_permits: Semaphore::new(SOURCE_PROOF_LIMIT),
@@ -115,12 +145,19 @@ impl Source {
 
     /// Records a refusal for lack of capacity, which may leave a nonce gap.
     pub fn record_overload(&self) {
-        *self.overload_time.lock() = Some(Instant::now());
+        *self.gap_refusal_period.lock() = Some(GapRefusalPeriod::new(Instant::now()));
+    }
+
+    /// Records `count` refusals with `overloaded`, including those of successors.
+    pub fn record_refusals(&self, count: usize) {
+        if let Some(period) = &mut *self.gap_refusal_period.lock() {
+            period.record_refusals(count, Instant::now());
+        }
     }
 
     /// Whether its nonce gaps are probably those of refusals, so that their successors would only wait until they expire.
     pub fn refuses_gaps(&self) -> bool {
-        self.overload_time.lock().is_some_and(|time| time.elapsed() < GAP_REFUSAL_DURATION)
+        self.gap_refusal_period.lock().as_ref().is_some_and(|period| period.contains_time(Instant::now()))
     }
 }
 
@@ -323,5 +360,24 @@ impl ClientConnection {
         }
         self.table.idle_timeout_count.fetch_add(1, Relaxed);
         RpcError::new(ErrorCode::Timeout, format!("the connection was idle for {timeout:?}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_frequent_refusals_extend_the_gap_refusal_period() {
+        let overload_time = Instant::now();
+        let find_end_second = |count_per_second| {
+            let mut period = GapRefusalPeriod::new(overload_time);
+            (0..100).find(|second| {
+                let now = overload_time + Duration::from_secs(*second);
+                period.record_refusals(count_per_second, now);
+                !period.contains_time(now)
+            })
+        };
+        assert_eq!([0, 100, 1_000].map(find_end_second), [Some(5), Some(5), Some(64)]);
     }
 }

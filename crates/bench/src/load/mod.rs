@@ -150,8 +150,11 @@ pub(crate) fn run_load(
             runtime.spawn(monitor::monitor_validator(context.clone(), address.clone(), stop_signal.clone()))
         })
         .collect();
-    let readers: Vec<_> = (endpoints.take(context.home_count).filter(|_| context.settings.read_rate > 0))
-        .map(|endpoint| runtime.spawn(reads::run_reader(context.clone(), endpoint, ticks.clone())))
+    let readers: Vec<_> = (endpoints.take(context.home_count))
+        .flat_map(|endpoint| reads::split_rate(context.settings.read_rate).map(move |rate| (endpoint, rate)))
+        .map(|(endpoint, rate)| {
+            runtime.spawn(reads::run_reader(context.clone(), endpoint, rate, ticks.clone()))
+        })
         .collect();
     let machine = runtime.spawn(machine::monitor_machine(context.clone(), stop_signal));
     let spawn_sender = |(thread_index, schedule)| {

@@ -18,6 +18,8 @@ use crate::histogram::LatencyHistogram;
 
 /// A read that falls due while this many are outstanding is a miss.
 const MAX_OUTSTANDING_READS: usize = 20_000;
+/// A node works on at most 4,096 reads of one connection, which is half a second of this rate.
+const MAX_CONNECTION_RATE: u64 = 8_000;
 const RECONNECT_INTERVAL_US: u64 = 200_000;
 const SECOND_US: u64 = 1_000_000;
 
@@ -45,21 +47,31 @@ struct ReaderState {
 struct Reader<'a> {
     context: &'a LoadContext,
     address: &'a str,
+    /// The reads per second.
+    rate: u64,
     /// The indexes of the reads after the warm-up.
     measured_indexes: Range<u64>,
     state: Mutex<ReaderState>,
 }
 
+/// Returns the reads per second of each connection to a node that gets `total_rate`.
+pub(super) fn split_rate(total_rate: u64) -> impl Iterator<Item = u64> {
+    let connection_count = total_rate.div_ceil(MAX_CONNECTION_RATE);
+    (0..connection_count).map(move |index| (total_rate + index) / connection_count)
+}
+
 pub(super) async fn run_reader(
     context: Arc<LoadContext>,
     endpoint: usize,
+    rate: u64,
     mut ticks: watch::Receiver<()>,
 ) -> ReadRecord {
-    let (rate, timeout_us) = (context.settings.read_rate, context.meter.timeout_us);
+    let timeout_us = context.meter.timeout_us;
     let read_count = (context.duration_us * rate).div_ceil(SECOND_US);
     let reader = Reader {
         context: &context,
         address: &context.plan.addresses[context.plan.thread_indexes[endpoint]][endpoint],
+        rate,
         measured_indexes: (context.settings.warmup_seconds * rate).min(read_count)..read_count,
         state: Mutex::default(),
     };
@@ -74,12 +86,12 @@ pub(super) async fn run_reader(
 
 impl Reader<'_> {
     fn get_scheduled_us(&self, index: u64) -> u64 {
-        index * SECOND_US / self.context.settings.read_rate
+        index * SECOND_US / self.rate
     }
 
     /// Returns the number of reads that are due at `now_us`.
     fn count_due_reads(&self, now_us: u64) -> u64 {
-        (now_us * self.context.settings.read_rate).div_ceil(SECOND_US).min(self.measured_indexes.end)
+        (now_us * self.rate).div_ceil(SECOND_US).min(self.measured_indexes.end)
     }
 
     /// Sends the whole schedule. The reads that are outstanding on a failed connection, or fall due without one, are misses.
@@ -164,5 +176,14 @@ impl Reader<'_> {
             // Every later read, on any validator, must reflect the slot that this one revealed.
             self.context.finalized_slot.fetch_max(slot.0, Ordering::Relaxed);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_rates_of_the_connections_sum_to_the_total_rate() {
+        let rates = [0, 8_000, 16_001].map(|total_rate| Vec::from_iter(super::split_rate(total_rate)));
+        assert_eq!(rates, [vec![], vec![8_000], vec![5_333, 5_334, 5_334]]);
     }
 }

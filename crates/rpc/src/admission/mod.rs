@@ -256,6 +256,7 @@ impl Pipeline {
         };
         let (transactions, results): (Vec<_>, Vec<_>) = refused.into_iter().map(pair_result).unzip();
         let invalid_count = self.counters.count_results(&results);
+        client.get_source().record_refusals(results.iter().filter(|result| is_overloaded(result)).count());
         (job.handle_slice)(first_index, &transactions, results);
         invalid_count
     }
