@@ -9,12 +9,12 @@ use foldhash::HashSet;
 use foldhash::quality::FixedState;
 use mesa_consensus::window::{get_next_slot, is_last_slot};
 use mesa_types::block::Entries;
-use mesa_types::{Block, BlockHeader, BlockId, Hash, Slot, Transaction};
+use mesa_types::{Block, BlockHeader, BlockId, Envelope, Hash, Slot, Transaction};
 
 use crate::discard_budget::may_exceed_budget;
 use crate::exchange::Exchange;
 use crate::mempool::MAX_UNCONFIRMED_FULL_BLOCKS;
-use crate::packer::LaneShare;
+use crate::packer::{LaneShare, PRELOADED_ENTRY_COUNT};
 use crate::pool::{Pool, PooledBatch};
 use crate::wallet_table::Validity;
 use crate::{Action, MempoolConfig, WalletTable};
@@ -128,17 +128,20 @@ fn is_packable(entry: &[u8], wallets: &WalletTable, tip: &BlockHeader) -> bool {
 /// Whether the entries of `tip` that consume a nonce use half of `cost_target` or of a block's length.
 fn is_half_full(tip: &Block, wallets: &WalletTable, config: &MempoolConfig, cost_target: u64) -> bool {
     let (mut nonces, mut cost, mut byte_count) = (HashSet::default(), 0, 0);
-    for entry in tip.iter_entries() {
-        let Ok(transaction) = Transaction::decode(entry) else { continue };
-        let (sequence, nonce) = (transaction.get_sequence(), transaction.body.envelope.nonce);
-        if (wallets.get_nonce(sequence)..wallets.predict_nonce(sequence)).contains(&nonce)
-            && nonces.insert((sequence, nonce))
-        {
-            cost += transaction.compute_cost_bound();
-            byte_count += entry.len();
+    Vec::from_iter(tip.iter_entries()).chunks(PRELOADED_ENTRY_COUNT).any(|entries| {
+        wallets.preload_wallets(entries.iter().filter_map(|entry| Some(Envelope::peek(entry)?.wallet)));
+        for entry in entries {
+            let Ok(transaction) = Transaction::decode(entry) else { continue };
+            let (sequence, nonce) = (transaction.get_sequence(), transaction.body.envelope.nonce);
+            if (wallets.get_nonce(sequence)..wallets.predict_nonce(sequence)).contains(&nonce)
+                && nonces.insert((sequence, nonce))
+            {
+                cost += transaction.compute_cost_bound();
+                byte_count += entry.len();
+            }
         }
-    }
-    cost >= cost_target / 2 || byte_count >= config.max_block_bytes / 2
+        cost >= cost_target / 2 || byte_count >= config.max_block_bytes / 2
+    })
 }
 
 impl OmissionDetector {
@@ -164,9 +167,10 @@ impl OmissionDetector {
                 is_packable(entry, wallets, header) && !may_exceed_budget(entry, tip, min_cost_target)
             });
         }
-        // A throttled leader's scan of all senders has at least half of the block.
+        // A throttled leader's scan of all senders has at least a quarter of the block. Without a throttle, half is a margin.
+        let divisor = if min_cost_target < config.block_cost_target { 4 } else { 2 };
         let share = LaneShare::new(
-            min_cost_target / 2,
+            min_cost_target / divisor,
             config.max_block_bytes / 2,
             config.committee.get_validator_count(),
         );

@@ -20,8 +20,12 @@ use crate::{UNPAID_BYTES_PER_SLOT, WalletTable};
 
 /// The cost that one lane adds before the next lane is served, unless that exceeds its share of the block.
 const QUANTUM_COST: u64 = 20_000;
+/// More lanes than this share their budgets of skipped runs, so that the time of a scan does not grow with the lanes.
+const SKIPPING_LANE_COUNT: usize = 4;
+/// The entries whose senders are read together. Their records stay in the L1 cache until they are used.
+pub(crate) const PRELOADED_ENTRY_COUNT: usize = 64;
 /// A sender with more pending entries has a backlog.
-const MAX_LIGHT_ENTRIES: usize = 16;
+const MAX_LIGHT_ENTRIES: u32 = 16;
 /// One sender's backlog of payments passes the markets' backlogs with at most a block's target divided by this.
 const PAYER_SHARE_DIVISOR: u64 = 6;
 
@@ -154,10 +158,12 @@ pub(crate) fn select_entries(
 
 /// Entries that cannot be packed stay in the pool, so this bounds the time that each block spends on them.
 fn count_skippable_runs(pool: &Pool, origin: ValidatorId, request: &PackingRequest) -> usize {
-    pool.get_receive_limit(origin).div_ceil(MIN_ENTRY_BYTES).min(request.max_skipped_runs)
+    let max_count =
+        request.max_skipped_runs * SKIPPING_LANE_COUNT / pool.count_lanes().max(SKIPPING_LANE_COUNT);
+    pool.get_receive_limit(origin).div_ceil(MIN_ENTRY_BYTES).min(max_count)
 }
 
-/// A sequence that has over [`MAX_LIGHT_ENTRIES`] pending.
+/// A sequence that has over [`MAX_LIGHT_ENTRIES`] among the pending entries that the scan of one lane may skip.
 struct Backlog {
     sequence: SequenceId,
     /// Whether its first entry above that number is a market instruction.
@@ -165,8 +171,9 @@ struct Backlog {
 }
 
 fn find_backlogs(pool: &Pool, request: &PackingRequest) -> Vec<Backlog> {
-    let (mut counts, mut backlogs) = (HashMap::<SequenceId, usize>::default(), Vec::new());
+    let (mut counts, mut backlogs) = (HashMap::<SequenceId, u32>::default(), Vec::new());
     for (origin, lane) in pool.iter_lanes() {
+        counts.clear();
         let entries =
             lane.iter_batches().flat_map(|batch| batch.iter_pending().map(move |entry| (batch, entry)));
         for (batch, entry) in entries.take(count_skippable_runs(pool, origin, request)) {
@@ -191,6 +198,8 @@ struct LaneScan<I: Iterator> {
     batches: Peekable<I>,
     /// That of the next entry in the first of `batches`.
     index: usize,
+    /// The senders of that batch have been read up to this index.
+    preloaded_end: usize,
     /// The runs that it may still skip.
     skippable_count: usize,
     is_first_turn: bool,
@@ -204,9 +213,11 @@ impl<'a, I: Iterator<Item = &'a PooledBatch>> LaneScan<I> {
         if let [entry, ..] = &batch.entries[self.index..]
             && entry.is_pending()
         {
-            if self.index == 0 {
-                batch.preload_wallets(packer.wallets);
-                packer.wallets.preload_allowances(batch.iter_pending().map(|entry| entry.sequence));
+            if self.index >= self.preloaded_end {
+                self.preloaded_end = batch.entries.len().min(self.index + PRELOADED_ENTRY_COUNT);
+                let entries =
+                    batch.entries[self.index..self.preloaded_end].iter().filter(|entry| entry.is_pending());
+                packer.wallets.preload_senders(entries.map(|entry| entry.sequence));
             }
             if !packer.offer_entry(Candidate { origin: self.origin, batch, index: self.index }) {
                 if packer.has_ended_turn {
@@ -219,7 +230,7 @@ impl<'a, I: Iterator<Item = &'a PooledBatch>> LaneScan<I> {
         self.index += 1;
         if self.index >= batch.entries.len() {
             self.batches.next();
-            self.index = 0;
+            (self.index, self.preloaded_end) = (0, 0);
         }
         true
     }
@@ -242,6 +253,7 @@ impl<'a> Packer<'a> {
                 first_slot,
                 batches: batches.peekable(),
                 index: 0,
+                preloaded_end: 0,
                 skippable_count,
                 is_first_turn,
             }
@@ -302,8 +314,9 @@ impl<'a> Packer<'a> {
         }
         if nonce == expected_nonce && !self.is_full && self.append_entry(candidate) {
             self.append_waiting(sequence, nonce + 1);
+            return true;
         }
-        nonce < self.wallets.predict_nonce(sequence)
+        nonce < expected_nonce
     }
 
     /// Packs the waiting runs of `sequence` from `nonce` on, while that is its next one.

@@ -125,10 +125,6 @@ impl PooledBatch {
             .any(|entry| entry.is_in_blocks(wallets) || entry.nonce < wallets.predict_nonce(entry.sequence))
     }
 
-    pub fn preload_wallets(&self, wallets: &WalletTable) {
-        wallets.preload_wallets(self.entries.iter().map(|entry| entry.sequence.wallet));
-    }
-
     /// Compares the entries that `is_selected` accepts with the state, and returns the length of those that became ordered.
     fn compare_entries(
         &mut self,
@@ -151,6 +147,7 @@ impl PooledBatch {
                 entry.state == EntryState::Ordered && !entry.is_in_blocks(wallets)
             });
         }
+        wallets.preload_rows(self.iter_pending().map(|entry| entry.sequence));
         for entry in self.entries.iter_mut().filter(|entry| entry.is_pending()) {
             let nonces =
                 wallets.find_ordered_nonces(entry.sequence).filter(|nonces| nonces.start <= entry.nonce);
@@ -221,6 +218,10 @@ impl Pool {
 
     pub fn iter_lanes(&self) -> impl Iterator<Item = (ValidatorId, &Lane)> {
         self.lanes.iter().map(|(origin, lane)| (*origin, lane))
+    }
+
+    pub fn count_lanes(&self) -> usize {
+        self.lanes.len()
     }
 
     /// Iterates over the batches of `origin` that have pending entries, oldest first.

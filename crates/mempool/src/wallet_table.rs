@@ -302,8 +302,15 @@ impl WalletTable {
         self.records.load_wallets(wallets);
     }
 
-    /// Does the same for the allowances, which a leader needs too.
-    pub(crate) fn preload_allowances(&self, sequences: impl Iterator<Item = SequenceId>) {
+    /// Reads the rows of `sequences` into the CPU's cache. A loop without other work overlaps the misses.
+    pub(crate) fn preload_rows(&self, sequences: impl Iterator<Item = SequenceId>) {
+        std::hint::black_box(sequences.filter(|sequence| self.rows.contains_key(sequence)).count());
+    }
+
+    /// Reads everything that a leader needs to know about `sequences`.
+    pub(crate) fn preload_senders(&self, sequences: impl Iterator<Item = SequenceId> + Clone) {
+        self.preload_wallets(sequences.clone().map(|sequence| sequence.wallet));
+        self.preload_rows(sequences.clone());
         self.allowances.preload_senders(sequences.map(|sequence| SenderId {
             wallet: sequence.wallet,
             is_trade: sequence.is_trade(),
