@@ -420,10 +420,9 @@ fn a_network_is_restored_from_an_archive_after_every_disk_is_lost() {
     );
     run_command(&format!("{restore_command}-2 --accept-height {height}")).unwrap();
     let mut network = network.start_successor("restored");
-    let (new_holds, slot_offset) =
-        (read_holds(&network), successor["predecessor"]["slot"].as_u64().unwrap() - Slot::GENESIS.0);
-    assert_eq!((old_holds.len(), new_holds.len()), (1, 1));
-    assert_eq!(new_holds[0].expiry_slot.0, old_holds[0].expiry_slot.0 - slot_offset);
+    // A deadline in block time is not rebased.
+    assert!(matches!(&old_holds[..], [hold] if hold.get_expiry().is_timed()), "{old_holds:?}");
+    assert_eq!(read_holds(&network), old_holds);
     network.confirm_payments(0);
     network.runtime.block_on(async {
         let connection = Connection::connect(&rpc_address).await.unwrap();

@@ -95,7 +95,7 @@ fn failures_name_their_cause_and_move_no_funds() {
         ("order withdraw --key trading.json --amount 1 --asset ACME", "unauthorized_key"),
         ("order place --key bob --side buy --quantity 1 --price 1", "mesa order deposit"),
         ("asset mint --key bob --amount 1 --asset EUR", "not_authorized"),
-        ("hold place --key alice --to bob --amount 1 --expires-in 299h", "expected at most 298h"),
+        ("hold place --key alice --to bob --amount 1 --expires-in 746h", "expected at most 745h"),
         ("hold void --key bob --from alice --id 0", "no live hold 0"),
         ("wallet open --key alice --new-key trading.json", "already belongs to wallet 1"),
         ("wallet link trading.json 2", "already belongs to wallet 1"),
