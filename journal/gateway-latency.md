@@ -39,7 +39,7 @@ On 50 machines at 100,000 tx/s, each row is one run of 15 s, and a range spans t
 | National, early outcomes, no standby copies | 70 to 113 | 88 to 160 | 6.7% |
 | Reference, with both | 69 to 83 | 86 to 125 | 0.9% |
 
-Early outcomes had the lower p99 on all ten hosts, by 11 to 43 ms on the nine without misses, although those runs also differ in the copies. The worst site misses the target of 95 ms.
+Early outcomes had the lower p99 on all ten hosts, by 7 to 43 ms on the nine without misses, although those runs also differ in the copies. The worst site misses the target of 95 ms.
 
 ## Open
 

@@ -17,6 +17,7 @@ use tokio::sync::mpsc::Receiver;
 use crate::Role;
 use crate::block_log::{ArchiveLog, ConfirmedBlock};
 use crate::early_outcomes::EarlyOutcomes;
+use crate::execution::MAX_RUNNING_BLOCKS;
 use crate::freshness::Freshness;
 use crate::link::LinkEvent;
 use crate::monitor::BlockMetrics;
@@ -28,6 +29,8 @@ use crate::upstream::{Delivery, Upstream};
 const CONFLICT_FILE_NAME: &str = "abandoned-chain";
 /// A gateway also polls once no block was pushed for this long.
 const PUSH_TIMEOUT: Duration = Duration::from_millis(200);
+/// A gateway gives early outcomes while its executors lag by up to this many blocks, after which it is catching up anyway.
+pub(crate) const MAX_QUEUED_BLOCKS: usize = 192;
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What sources push to a gateway.
@@ -64,7 +67,10 @@ impl Pushes {
                 Some(Delivery::Confirmed(blocks)) => return Some(blocks),
                 Some(Delivery::Unconfirmed(chain)) => {
                     let block = chain.last().expect("the chain ends with the new block").clone();
-                    publisher.try_send(ReceivedBlock::Unconfirmed(chain)).ok();
+                    // Behind a longer queue, the block is confirmed before its execution could start.
+                    if publisher.len() < MAX_RUNNING_BLOCKS {
+                        publisher.try_send(ReceivedBlock::Unconfirmed(chain)).ok();
+                    }
                     self.early_outcomes.request_receipts(&block, self.upstream.list_subscribed());
                 }
                 None => {}
@@ -179,6 +185,7 @@ impl Follower {
         let header = confirmed.block.get_header();
         (self.tip.height, self.tip.slot, self.tip.block_id) =
             (header.height, header.slot, confirmed.block.get_id());
+        self.freshness.received_slot.store(header.slot.0, Ordering::Relaxed);
         self.blocks.send(ReceivedBlock::Confirmed(confirmed)).is_ok()
     }
 }

@@ -15,7 +15,7 @@ use mesa_node::admission::{OVERLOADED, validate_transactions};
 use mesa_rpc::{Admission, Refusal, RpcServer};
 use mesa_storage::{ChainStore, ReadLevel};
 use mesa_types::block::LATEST_RULES_VERSION;
-use mesa_types::{ExecutedBlock, TransactionSummary};
+use mesa_types::{ExecutedBlock, Slot, TransactionSummary};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -79,6 +79,7 @@ impl Forwarding {
     pub fn forward_transactions(
         &self,
         transactions: &[Bytes],
+        received_slot: Slot,
         wait_for_predecessors: &dyn Fn(),
         refuses_gap: &dyn Fn(usize) -> bool,
     ) -> Vec<Result<Admission, Refusal>> {
@@ -88,6 +89,7 @@ impl Forwarding {
         let (clock, verdicts) = validate_transactions(&committee, &self.store, rules_version, entries);
         wait_for_predecessors();
         let (mut pending, mut results) = (self.pending.lock(), Vec::with_capacity(verdicts.len()));
+        pending.record_received_slot(received_slot);
         // The server learns of this batch's refusals only afterwards.
         let mut has_overload = false;
         for (index, verdict) in verdicts.into_iter().enumerate() {
@@ -123,7 +125,7 @@ impl Forwarding {
     ) {
         let (header, mut pending) = (block.get_header(), self.pending.lock());
         self.rules_version.store(header.rules_version, Ordering::Relaxed);
-        pending.start_slot(header.slot);
+        pending.start_slot(header.slot, block.get_entry_count());
         for (entry, receipt) in block.iter_entries().zip(receipts.iter()) {
             if let Some(summary) =
                 TransactionSummary::peek(entry).filter(|_| !receipt.get_code().is_rejection())

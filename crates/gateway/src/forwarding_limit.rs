@@ -13,6 +13,10 @@ const BASELINE_ROUNDS: u64 = 24;
 /// The limit grows by this fraction in each round without a standing queue.
 const GROWTH_DIVISOR: usize = 8;
 const MIN_LIMIT: usize = 2_048;
+/// A gateway has a large share of the chain's transactions if it has forwarded over this fraction.
+const LARGE_SHARE_DIVISOR: usize = 4;
+/// The counts for that share shrink by this fraction per block.
+const SHARE_DECAY_DIVISOR: usize = 32;
 
 pub(crate) struct ForwardingLimit {
     limit: usize,
@@ -22,6 +26,9 @@ pub(crate) struct ForwardingLimit {
     min_latency: u64,
     /// The lowest latency in the current period, and in the one before.
     baselines: [u64; 2],
+    /// The entries of recent blocks, and those that this gateway has forwarded.
+    recent_entry_count: usize,
+    recent_own_count: usize,
 }
 
 impl Default for ForwardingLimit {
@@ -32,6 +39,8 @@ impl Default for ForwardingLimit {
             confirmed_count: 0,
             min_latency: u64::MAX,
             baselines: [u64::MAX; 2],
+            recent_entry_count: 0,
+            recent_own_count: 0,
         }
     }
 }
@@ -45,7 +54,20 @@ impl ForwardingLimit {
     /// Records a transaction that was confirmed `latency_slots` after its admission.
     pub fn record_confirmation(&mut self, latency_slots: u64) {
         self.confirmed_count += 1;
+        self.recent_own_count += 1;
         self.min_latency = self.min_latency.min(latency_slots);
+    }
+
+    /// Call it before the confirmations of a block with `entry_count` entries.
+    pub fn record_block(&mut self, entry_count: usize) {
+        for count in [&mut self.recent_entry_count, &mut self.recent_own_count] {
+            *count -= count.div_ceil(SHARE_DECAY_DIVISOR);
+        }
+        self.recent_entry_count += entry_count;
+    }
+
+    pub fn has_large_share(&self) -> bool {
+        LARGE_SHARE_DIVISOR * self.recent_own_count > self.recent_entry_count
     }
 
     /// Call it before the confirmations of the block in `slot`.

@@ -34,6 +34,8 @@ pub(crate) struct Freshness {
     pub sets: SetHistory,
     /// The slot of the latest published block.
     confirmed_slot: AtomicU64,
+    /// The slot of the latest confirmed block, which may await its execution.
+    pub received_slot: AtomicU64,
     stall_timeout: Duration,
     halt_reason: OnceLock<String>,
     /// Set once the store has finalized the last block of an ended chain, which is then current forever.
@@ -94,6 +96,7 @@ impl Freshness {
         Self {
             sets,
             confirmed_slot: AtomicU64::new(0),
+            received_slot: AtomicU64::new(0),
             stall_timeout,
             halt_reason: OnceLock::new(),
             chain_end: OnceLock::new(),

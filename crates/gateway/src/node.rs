@@ -1,6 +1,7 @@
 //! A gateway or an archive as the RPC server sees it.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
@@ -13,7 +14,7 @@ use mesa_rpc::{Admission, FollowerSocket, Node, PendingStatus, Refusal, Unavaila
 use mesa_storage::{ChainStore, GenesisSnapshot, ReadLevel};
 use mesa_types::masked_state::MaskedState;
 use mesa_types::state::{AccountProof, ProofQuery};
-use mesa_types::{AccountId, SequenceId, SetProof, TransactionId};
+use mesa_types::{AccountId, SequenceId, SetProof, Slot, TransactionId};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -48,7 +49,13 @@ impl Node for GatewayNode {
             // A gateway that is cut off from the validators sends its clients to another one.
             (Some(_), ..) if !self.freshness.is_current() => Refusal::Unavailable(Unavailable::CatchingUp),
             (Some(forwarding), ..) => {
-                return forwarding.forward_transactions(transactions, wait_for_predecessors, refuses_gap);
+                let received_slot = Slot(self.freshness.received_slot.load(Ordering::Relaxed));
+                return forwarding.forward_transactions(
+                    transactions,
+                    received_slot,
+                    wait_for_predecessors,
+                    refuses_gap,
+                );
             }
         };
         vec![Err(refusal); transactions.len()]

@@ -55,7 +55,7 @@ pub(crate) struct OutcomeReport {
 struct PendingEntry {
     admission: Admission,
     bytes: Bytes,
-    /// The confirmed slot at its admission.
+    /// The slot from which its latency counts.
     start_slot: Slot,
     report: Option<OutcomeReport>,
     /// Whether no earlier nonce of its sequence is missing.
@@ -178,6 +178,8 @@ pub(crate) struct PendingTable {
     sequences: HashMap<SequenceId, PendingSequence>,
     /// That of the last block whose transactions are removed.
     confirmed_slot: Slot,
+    /// That of the latest confirmed block, which may await its execution.
+    received_slot: Slot,
     limit: ForwardingLimit,
     capacity: usize,
 }
@@ -196,6 +198,7 @@ impl PendingTable {
             entries,
             sequences: HashMap::new(),
             confirmed_slot: Slot::GENESIS,
+            received_slot: Slot::GENESIS,
             limit: ForwardingLimit::default(),
             capacity,
         }
@@ -206,9 +209,14 @@ impl PendingTable {
     }
 
     /// Call it before the transactions of the block in `slot` are removed.
-    pub fn start_slot(&mut self, slot: Slot) {
+    pub fn start_slot(&mut self, slot: Slot, entry_count: usize) {
         self.confirmed_slot = slot;
         self.limit.start_slot(slot);
+        self.limit.record_block(entry_count);
+    }
+
+    pub fn record_received_slot(&mut self, slot: Slot) {
+        self.received_slot = slot;
     }
 
     /// Whether further transactions would only queue at the validators.
@@ -310,7 +318,12 @@ impl PendingTable {
         {
             return Err(Refusal::Unavailable(OVERLOADED));
         }
-        self.entries.insert_entry(tag, admission, bytes, self.confirmed_slot);
+        // The lag of the gateway's executors counts as latency only if its refusals would reduce it.
+        let start_slot = match self.limit.has_large_share() {
+            true => self.confirmed_slot,
+            false => self.confirmed_slot.max(self.received_slot),
+        };
+        self.entries.insert_entry(tag, admission, bytes, start_slot);
         let pending = self.sequences.entry(sequence).or_default();
         pending.tags.insert(nonce, tag);
         pending.advance_missing_nonce(next_nonce, &mut self.entries);
@@ -409,7 +422,10 @@ impl PendingTable {
         let Some(pending) = self.sequences.get_mut(&sequence) else { return };
         while let Some(first) = pending.tags.first_entry().filter(|first| *first.key() < next_nonce) {
             let entry = self.entries.remove_entry(first.remove()).expect("each tag has its transaction");
-            self.limit.record_confirmation(self.confirmed_slot.0 - entry.start_slot.0);
+            // A block that was received before the admission has executed an earlier copy.
+            if let Some(latency_slots) = self.confirmed_slot.0.checked_sub(entry.start_slot.0) {
+                self.limit.record_confirmation(latency_slots);
+            }
         }
         pending.advance_missing_nonce(next_nonce, &mut self.entries);
         if pending.tags.is_empty() {
@@ -483,6 +499,30 @@ mod tests {
         assert_eq!((table.count_transactions(), table.find_status(&second.id)), (1, None));
         table.remove_ended(build_clock(9), |_| 2);
         assert!(is_table_empty(&table));
+    }
+
+    #[test]
+    fn execution_lag_limits_only_a_gateway_with_a_large_share() {
+        for (block_entry_count, expected) in [(200, true), (2_000, false)] {
+            let (mut table, mut slot) = (PendingTable::new(100_000), 0);
+            // Each slot has 200 admissions, which the chain confirms 5 slots later.
+            for received_slot in 1..150 {
+                table.record_received_slot(Slot(received_slot));
+                for index in 0..200 {
+                    let admission = build_admission(200 * received_slot as u32 + index, 0);
+                    table.insert_transaction(admission, Bytes::new(), SENDER, BlockClock::default()).unwrap();
+                }
+                // The executors pause for 20 slots, and then keep that lag.
+                if !(100..120).contains(&received_slot) {
+                    slot += 1;
+                    table.start_slot(Slot(slot), block_entry_count);
+                    for index in (0..200).filter(|_| slot > 5) {
+                        table.advance_sequence(WalletId(200 * (slot as u32 - 5) + index).into(), 1);
+                    }
+                }
+            }
+            assert_eq!(table.is_congested(), expected, "block_entry_count is {block_entry_count}");
+        }
     }
 
     #[test]

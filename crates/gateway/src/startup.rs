@@ -33,7 +33,7 @@ use crate::block_log::{ArchiveLog, open_log, read_blocks};
 use crate::dispute::Dispute;
 use crate::early_outcomes::EarlyOutcomes;
 use crate::execution::{Execution, MAX_RUNNING_BLOCKS};
-use crate::follower::{Follower, Pushes, read_conflict, repair_history};
+use crate::follower::{Follower, MAX_QUEUED_BLOCKS, Pushes, read_conflict, repair_history};
 use crate::forwarding::Forwarding;
 use crate::freshness::{Freshness, check_validator_addresses};
 use crate::link::start_links;
@@ -136,7 +136,8 @@ fn run_until_failure(config: &GatewayConfig) -> anyhow::Result<()> {
         RootRounds::start(config, startup.freshness.clone(), store.clone(), upstream_handle);
     }
 
-    let (block_sender, blocks) = bounded(MAX_RUNNING_BLOCKS);
+    let queue_capacity = if config.role == Role::Gateway { MAX_QUEUED_BLOCKS } else { MAX_RUNNING_BLOCKS };
+    let (block_sender, blocks) = bounded(queue_capacity);
     let height = store.get_position(ReadLevel::Confirmed).height;
     let logged_blocks = read_blocks(chain_id, records, store.get_history_reader(), height + 1);
     let publisher = Publisher { node, server, served_check, blocks, execution, dispute };

@@ -209,7 +209,13 @@ fn start_relay(upstream: String, filter: MessageFilter) -> (tokio::runtime::Runt
 fn a_new_gateway_serves_before_its_backfill_ends() {
     let network = TestNetwork { tuning: build_tuning(), ..TestNetwork::new_local(1) };
     let mut network = PaymentCluster::resume(LocalCluster::create(PROGRAM, network).unwrap(), Vec::new());
-    network.wait_for_blocks(0, 100);
+    // With only the genesis snapshot, the gateway would have nothing to backfill.
+    let monitoring = network.cluster.get_config(0).monitoring_listen.unwrap();
+    let has_snapshot = (0..100).any(|_| {
+        network.wait_for_blocks(0, 100);
+        fetch_series(monitoring, "mesa_snapshot_height") > 0
+    });
+    assert!(has_snapshot, "mesa_snapshot_height is 0 after 10,000 blocks");
     let withhold_first_block = |message: Message| match decode_message(&message.clone().into_data()) {
         Ok(FeedRequest::Sync(Request { object: Object::Blocks { heights }, .. })) if heights.start == 1 => {
             vec![]

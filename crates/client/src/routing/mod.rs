@@ -3,6 +3,7 @@
 //!
 //! `journal/validator-selection.md` has the measurements behind the constants.
 
+mod hedge_budget;
 mod router;
 mod selector;
 #[cfg(test)]

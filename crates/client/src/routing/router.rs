@@ -5,8 +5,9 @@
 //! another one in nonce order. The earlier copies stay valid, and the first outcome wins. A move away from a validator
 //! that has not failed is a **hedge**, and needs budget.
 //!
-//! After a burst of 8,192, hedged copies are limited to 5% of the submissions plus 50 a second. A full budget moves a
-//! sender of any size. A sender leaves a late validator only if it gains over 8 µs for each pending transaction.
+//! After a burst of 250 ms of submissions, hedged copies are limited to 5% of the submissions plus 50 a second. A full
+//! budget moves a sender of any size. A sender leaves a late validator only if it gains over 8 µs for each pending
+//! transaction, and a refusing one only while most of the preferred validators refuse nothing.
 //!
 //! A second near gateway gets a **standby copy** of each transaction, which it neither verifies nor forwards, but whose
 //! outcome it reports. A sender then stays on a late gateway that has already forwarded its transactions.
@@ -19,14 +20,10 @@ use mesa_api::{ErrorCode, RpcError};
 use mesa_types::{SequenceId, WalletId};
 use rustc_hash::FxHashMap;
 
+use super::hedge_budget::HedgeBudget;
 use super::selector::select_from;
 use super::{ProbeReply, Selector};
 
-/// This many submissions earn the budget for one hedged copy.
-const SUBMISSIONS_PER_HEDGE: usize = 20;
-/// So does this much time.
-const TIME_PER_HEDGE: Duration = Duration::from_millis(20);
-const MAX_BUDGET: usize = 8_192 * SUBMISSIONS_PER_HEDGE;
 /// With no budget left, a hedge needs this many times the late delay, so the budget goes to the longest delays.
 const MAX_SCARCITY_FACTOR: f64 = 4.0;
 /// The time in which a validator without AVX-512 admits one transaction of a connection. A moved sender's next
@@ -47,6 +44,8 @@ const SCAN_INTERVAL_PER_SENDER: Duration = Duration::from_nanos(500);
 /// A sender without progress for this long, and for four mean latencies, is hedged even if no other has any.
 const MIN_PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
 const REFUSAL_SUSPENSION: Duration = Duration::from_millis(500);
+/// A validator counts as overloaded for this long after it has refused a light sender.
+const OVERLOAD_DURATION: Duration = Duration::from_millis(250);
 /// A refusal is reported, whatever its cause, once its sender has been on this many validators.
 const MAX_REFUSED_COPY_COUNT: u32 = 4;
 /// `overloaded` causes a hedge of a sender with at most this many pending transactions. A busier one has probably
@@ -151,6 +150,7 @@ struct Endpoint<P> {
     delivered_time: Duration,
     stall_time: Duration,
     stall_suspension: Duration,
+    overload_end_time: Duration,
 }
 
 /// The part of a [`Router`] that a move changes besides the sender.
@@ -159,7 +159,7 @@ struct Links<P> {
     endpoints: Vec<Endpoint<P>>,
     /// The endpoints that get standby copies.
     standby_indexes: Vec<usize>,
-    budget: usize,
+    budget: HedgeBudget,
     statistics: RouterStatistics,
 }
 
@@ -172,8 +172,6 @@ pub struct Router<P> {
     timeout: Duration,
     mean_latency: Duration,
     next_scan_time: Duration,
-    /// The time up to which the budget has been earned.
-    budget_time: Duration,
 }
 
 impl<P: Clone> Links<P> {
@@ -206,10 +204,9 @@ impl<P: Clone> Links<P> {
     /// Moves `sender` if `target` is responsive and the budget suffices, and returns whether it did. A full budget
     /// suffices for any sender.
     fn try_hedge(&mut self, sender: &mut Sender<P>, target: Option<usize>, now: Duration) -> bool {
-        let cost = MAX_BUDGET.min(sender.transactions.len() * SUBMISSIONS_PER_HEDGE);
-        let is_allowed = cost <= self.budget && target.is_some_and(|index| self.is_available(index, now));
+        let is_allowed = target.is_some_and(|index| self.is_available(index, now))
+            && self.budget.try_spend(sender.transactions.len());
         if is_allowed {
-            self.budget -= cost;
             self.statistics.hedged_count += sender.transactions.len() as u64;
             self.move_sender(sender, target, now);
         }
@@ -249,6 +246,12 @@ impl<P: Clone> Links<P> {
         !self.selector.has_failed(index, now) && !self.selector.is_suspended(index, now)
     }
 
+    /// Whether several validators, and most of the preferred ones, are overloaded. A hedge would then only add load.
+    fn is_overload_common(&self, now: Duration) -> bool {
+        let count = self.endpoints.iter().filter(|endpoint| now < endpoint.overload_end_time).count();
+        count > 1 && 2 * count > self.selector.list_preferred().len()
+    }
+
     /// Suspends a validator that answers probes, but whose transactions are confirmed only through others. Senders can
     /// imitate that with nonce gaps, so at most half of the validators are suspended for it.
     fn suspend_stalled(&mut self, index: usize, now: Duration) {
@@ -279,16 +282,17 @@ impl<P: Clone> Router<P> {
             delivered_time: Duration::ZERO,
             stall_time: Duration::ZERO,
             stall_suspension: Duration::ZERO,
+            overload_end_time: Duration::ZERO,
         };
         let links = Links {
             selector: Selector::new(endpoint_count, hedge_delay),
             endpoints: (0..endpoint_count).map(build_endpoint).collect(),
             standby_indexes: Vec::new(),
-            budget: MAX_BUDGET,
+            budget: HedgeBudget::default(),
             statistics: RouterStatistics::default(),
         };
-        let (senders, mean_latency, next_scan_time, budget_time) = Default::default();
-        Self { hedges_refusals: false, senders, links, timeout, mean_latency, next_scan_time, budget_time }
+        let (senders, mean_latency, next_scan_time) = Default::default();
+        Self { hedges_refusals: false, senders, links, timeout, mean_latency, next_scan_time }
     }
 
     /// Returns the counters.
@@ -316,7 +320,7 @@ impl<P: Clone> Router<P> {
         let key = TransactionKey { sequence, nonce, serial_number: links.statistics.submitted_count };
         links.statistics.submitted_count += 1;
         links.statistics.pending_count += 1;
-        links.budget = MAX_BUDGET.min(links.budget + 1);
+        links.budget.record_submission();
         let sender = self.senders.entry(sequence).or_insert_with(|| Sender {
             transactions: VecDeque::with_capacity(1),
             endpoint: None,
@@ -332,7 +336,7 @@ impl<P: Clone> Router<P> {
             None => links.move_sender(sender, links.selector.select_endpoint(sequence.wallet), now),
             // A busy sender always has pending transactions, so it would otherwise never leave. Half of the budget is
             // reserved for validators that are late.
-            Some(index) if !links.selector.is_preferred(index) && links.budget > MAX_BUDGET / 2 => {
+            Some(index) if !links.selector.is_preferred(index) && links.budget.has_reserve() => {
                 links.hedge_if_faster(sender, sequence.wallet, index, now);
             }
             Some(_) => {}
@@ -447,6 +451,9 @@ impl<P: Clone> Router<P> {
         };
         let is_validator_full =
             error.get_name() == ErrorCode::Overloaded && sender.transactions.len() <= MAX_LIGHT_SENDER_LENGTH;
+        if is_validator_full && !is_unavailability(error) {
+            links.endpoints[index].overload_end_time = now + OVERLOAD_DURATION;
+        }
         if is_unavailability(error) {
             if !links.selector.is_suspended(index, now) {
                 links.selector.suspend_endpoint(index, now, REFUSAL_SUSPENSION);
@@ -461,7 +468,8 @@ impl<P: Clone> Router<P> {
             }
         } else if (self.hedges_refusals || is_validator_full)
             && sender.refused_nonce.is_none_or(|nonce| key.nonce < nonce)
-            && links.budget > MAX_BUDGET / 2
+            && links.budget.has_reserve()
+            && !(is_validator_full && links.is_overload_common(now))
             && let Ok(position) =
                 sender.transactions.binary_search_by_key(&key, |transaction| transaction.key)
             && sender.transactions[position].copy_count == 1
@@ -529,10 +537,7 @@ impl<P: Clone> Router<P> {
             };
             endpoint.has_probe |= selector.start_probe(index, now, interval);
         }
-        if now >= self.budget_time + TIME_PER_HEDGE {
-            (self.budget_time, self.links.budget) =
-                (now, MAX_BUDGET.min(self.links.budget + SUBMISSIONS_PER_HEDGE));
-        }
+        self.links.budget.handle_tick(now);
         if now < self.next_scan_time {
             return Vec::new();
         }
@@ -544,7 +549,7 @@ impl<P: Clone> Router<P> {
 
     fn scan_senders(&mut self, now: Duration) -> Vec<P> {
         let links = &mut self.links;
-        let scarcity = 1.0 - links.budget as f64 / MAX_BUDGET as f64;
+        let scarcity = links.budget.get_spent_fraction();
         let late_delay = links.selector.get_late_delay();
         let hedge_delay = late_delay.mul_f64(1.0 + (MAX_SCARCITY_FACTOR - 1.0) * scarcity);
         let conditions = Vec::from_iter((0..links.endpoints.len()).map(|index| {
@@ -584,7 +589,7 @@ impl<P: Clone> Router<P> {
             }
             if (delivered_time > Some(sender.progress_time + reordering_window * backoff)
                 || now > sender.progress_time + progress_timeout * backoff.isqrt())
-                && links.budget >= SUBMISSIONS_PER_HEDGE
+                && links.budget.can_spend(1)
                 && links.try_hedge(
                     sender,
                     links.selector.select_other(*wallet, index, sender.stall_count, now),

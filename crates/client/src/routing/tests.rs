@@ -166,7 +166,8 @@ fn simulate_router(hedges_refusals: bool, get_behavior: impl Fn(usize, u64) -> B
     let statistics = router.get_statistics();
     assert_eq!(statistics.pending_count, 0);
     assert!(
-        statistics.hedged_count <= 8_192 + (statistics.submitted_count + LOAD_MS.end) / 20,
+        statistics.hedged_count
+            <= 250 * TRANSACTIONS_PER_MS as u64 + (statistics.submitted_count + LOAD_MS.end) / 20,
         "{statistics:?}"
     );
     Run { records, statistics }
@@ -498,4 +499,19 @@ fn clients_with_one_preferred_validator_select_the_first_that_works() {
         assert!((0..20).all(|wallet| selector.select_endpoint(WalletId(wallet)) == Some(index)));
         selector.record_failure(index, Duration::ZERO);
     }
+}
+
+#[test]
+fn overloaded_causes_no_hedge_while_most_validators_refuse() {
+    let ((mut router, _), error) = (connect_router(), RpcError::from_full_queue("the queue", 100));
+    let mut refuse_submission = |index, skipped_count, time_ms| {
+        let now = Duration::from_millis(time_ms);
+        let mut wallets = (0..).map(WalletId).filter(|wallet| compute_home_index(*wallet, 2) == index);
+        router.submit_transaction(wallets.nth(skipped_count).unwrap().into(), 0, 0, now);
+        let (key, _) = *router.take_batch(index, 9, now).transactions.last().unwrap();
+        router.handle_refusal(index, key, &error, now) == RefusalAction::Ignore
+    };
+    let hedges = [(0, 0, 0), (1, 0, 1), (0, 1, 2)]
+        .map(|(index, skipped_count, time_ms)| refuse_submission(index, skipped_count, time_ms));
+    assert_eq!(hedges, [true, false, false]);
 }
