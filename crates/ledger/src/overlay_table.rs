@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
 use mesa_memory::{MappedVec, Record, SharedTable, prefetch_line};
+use mesa_types::merkle::ARITY;
 
 use crate::memory::{SharedBuffer, prefetch_for_write};
 use crate::table::{RecordStorage, Table};
@@ -213,12 +214,24 @@ impl<R: Record> RecordStorage<R> for Overlay<R> {
         self.blocks.push_back(records);
     }
 
-    #[inline]
+    #[inline(always)]
     fn read_record(&self, index: u32) -> R {
         match self.find_slot(index) {
             Some(slot) => self.slots.read_at(Self::get_record_offset(slot)),
             None => self.read_base_record(index),
         }
+    }
+
+    #[inline]
+    fn read_siblings(&self, parent: u32) -> [R; ARITY] {
+        let (first_index, mut records) = (parent * ARITY as u32, [R::zeroed(); ARITY]);
+        self.base.copy_records(first_index as usize, &mut records);
+        for (index, record) in (first_index..).zip(&mut records) {
+            if let Some(slot) = self.find_slot(index) {
+                *record = self.slots.read_at(Self::get_record_offset(slot));
+            }
+        }
+        records
     }
 
     #[inline]

@@ -46,11 +46,13 @@ impl GroupRoots {
                 && (end.is_multiple_of(group_size) || end == self.record_count),
             "the records {first_index}..{end} are not whole groups of {group_size}"
         );
-        let read_record =
-            |index: u32| records.get((index - first_index) as usize).copied().unwrap_or(R::zeroed());
+        let read_siblings = |parent: u32| {
+            let offset = (parent * ARITY as u32 - first_index) as usize;
+            std::array::from_fn(|position| records.get(offset + position).copied().unwrap_or(R::zeroed()))
+        };
         let groups = Vec::from_iter(first_index / group_size..end.div_ceil(group_size));
         for batch in groups.chunks(BATCH_SIZE) {
-            let roots = compute_group_roots(&read_record, self.group_depth, batch);
+            let roots = compute_group_roots(&read_siblings, self.group_depth, batch);
             batch.iter().zip(&roots).for_each(|(group, root)| self.roots.write(*group as usize, root));
         }
     }
@@ -148,7 +150,7 @@ impl RecordTree {
     ) -> Hash {
         let read_leaves = |parent: usize| {
             let mut leaves = [[Hash::ZERO; ARITY]];
-            compute_leaves(&|index| table.get(index).unwrap_or(R::zeroed()), &[parent as u32], &mut leaves);
+            compute_leaves(&|parent| table.read_siblings(parent), &[parent as u32], &mut leaves);
             leaves[0]
         };
         match level.checked_sub(self.group_depth) {
@@ -181,8 +183,7 @@ fn write_group_roots<R: Record>(
     prefetch_batch(roots);
     for batch in groups.chunks(BATCH_SIZE) {
         prefetch_batch(roots);
-        let outputs =
-            compute_group_roots(&|index| table.get(index).unwrap_or(R::zeroed()), group_depth, batch);
+        let outputs = compute_group_roots(&|parent| table.read_siblings(parent), group_depth, batch);
         batch.iter().zip(&outputs).for_each(|(group, root)| roots.set_node(*group, *root));
     }
 }
@@ -190,15 +191,15 @@ fn write_group_roots<R: Record>(
 /// Computes the roots of at most [`BATCH_SIZE`] groups.
 #[inline]
 fn compute_group_roots<R: Record>(
-    read_record: &impl Fn(u32) -> R,
+    read_siblings: &impl Fn(u32) -> [R; ARITY],
     group_depth: usize,
     groups: &[u32],
 ) -> [Hash; BATCH_SIZE] {
     let (mut children, mut outputs) = ([[Hash::ZERO; ARITY]; BATCH_SIZE], [Hash::ZERO; BATCH_SIZE]);
     let children = &mut children[..groups.len()];
     match group_depth {
-        1 => compute_leaves(read_record, groups, children),
-        _ => compute_leaf_parents(read_record, groups, children),
+        1 => compute_leaves(read_siblings, groups, children),
+        _ => compute_leaf_parents(read_siblings, groups, children),
     }
     hash_batch::<NODE_BYTES>(bytemuck::cast_slice(children), &mut outputs);
     outputs
@@ -206,7 +207,7 @@ fn compute_group_roots<R: Record>(
 
 /// Computes the children of `grandparents`, which are nodes of level 2.
 fn compute_leaf_parents<R: Record>(
-    read_record: &impl Fn(u32) -> R,
+    read_siblings: &impl Fn(u32) -> [R; ARITY],
     grandparents: &[u32],
     parents: &mut [[Hash; ARITY]],
 ) {
@@ -218,7 +219,7 @@ fn compute_leaf_parents<R: Record>(
         for (position, index) in indexes[..parent_count].iter_mut().enumerate() {
             *index = get_child_index(batch, position);
         }
-        compute_leaves(read_record, &indexes[..parent_count], &mut leaves[..parent_count]);
+        compute_leaves(read_siblings, &indexes[..parent_count], &mut leaves[..parent_count]);
         hash_batch::<NODE_BYTES>(bytemuck::cast_slice(&leaves[..parent_count]), &mut outputs);
         parents.as_flattened_mut().copy_from_slice(&outputs[..parent_count]);
     }
@@ -232,18 +233,21 @@ fn get_child_index(parents: &[u32], position: usize) -> u32 {
 
 /// Computes the children of `parents`, which are nodes of level 1. A record of 32 bytes is its own leaf.
 #[inline]
-fn compute_leaves<R: Record>(read_record: &impl Fn(u32) -> R, parents: &[u32], leaves: &mut [[Hash; ARITY]]) {
+fn compute_leaves<R: Record>(
+    read_siblings: &impl Fn(u32) -> [R; ARITY],
+    parents: &[u32],
+    leaves: &mut [[Hash; ARITY]],
+) {
     if size_of::<R>() == size_of::<Hash>() {
         for (parent, leaves) in parents.iter().zip(leaves) {
-            for (index, leaf) in (parent * ARITY as u32..).zip(leaves) {
-                *leaf = bytemuck::cast(read_record(index));
-            }
+            *leaves = read_siblings(*parent).map(bytemuck::cast);
         }
         return;
     }
     for (batch, leaves) in parents.chunks(BATCH_SIZE / ARITY).zip(leaves.chunks_mut(BATCH_SIZE / ARITY)) {
-        let read_child = |position| read_record(get_child_index(batch, position));
-        hash_records((0..ARITY * batch.len()).map(read_child), leaves.as_flattened_mut());
+        let mut records = [[R::zeroed(); ARITY]; BATCH_SIZE / ARITY];
+        records.iter_mut().zip(batch).for_each(|(siblings, parent)| *siblings = read_siblings(*parent));
+        hash_records(records[..batch.len()].as_flattened().iter().copied(), leaves.as_flattened_mut());
     }
 }
 

@@ -18,6 +18,11 @@ pub(crate) trait RecordStorage<R>: Sync {
     /// Makes the records at `indexes` writable in the current block.
     fn retain_records(&mut self, indexes: &[u32]);
     fn read_record(&self, index: u32) -> R;
+    /// Reads the children of the Merkle node `parent`.
+    #[inline]
+    fn read_siblings(&self, parent: u32) -> [R; ARITY] {
+        std::array::from_fn(|position| self.read_record(parent * ARITY as u32 + position as u32))
+    }
     fn write_record(&self, index: u32, record: &R);
     fn prefetch_records(&self, first_index: u32, record_count: usize);
     fn prefetch_write(&self, index: u32);
@@ -100,6 +105,18 @@ impl<R: Record, S: RecordStorage<R>> Table<R, S> {
     #[inline]
     pub(crate) fn read(&self, index: u32) -> R {
         self.storage.read_record(index)
+    }
+
+    /// Returns the children of the Merkle node `parent`. Those past the length are zero.
+    #[inline]
+    pub(crate) fn read_siblings(&self, parent: u32) -> [R; ARITY] {
+        let first_index = parent * ARITY as u32;
+        match self.length.saturating_sub(first_index) >= ARITY as u32 {
+            true => self.storage.read_siblings(parent),
+            false => {
+                std::array::from_fn(|position| self.get(first_index + position as u32).unwrap_or(R::zeroed()))
+            }
+        }
     }
 
     /// Makes the existing records at `indexes` writable in the current block.

@@ -41,6 +41,14 @@ impl<R: Record> SharedTable<R> {
     /// Fills `records` with those from `first_index` on, and with zeros beyond the table's length.
     #[inline]
     pub fn copy_records(&self, first_index: usize, records: &mut [R]) {
+        if let Some(packed_records) = self.packed.iter_initial_records(first_index, records.len()) {
+            for (index, (record, packed)) in
+                (first_index as u32..).zip(records.iter_mut().zip(packed_records))
+            {
+                *record = self.wide.decode_record(index, packed);
+            }
+            return;
+        }
         for (index, record) in (first_index..).zip(records) {
             *record = self.get_record(index).unwrap_or(R::zeroed());
         }
@@ -186,7 +194,15 @@ mod tests {
         let build_account = |index| Account { balance: index, held: index % 5 / 4, ..Account::default() };
         let accounts = Vec::from_iter((0..70_001).map(build_account));
         let table = SharedTable::new(&accounts);
-        assert!((0..).map_while(|index| table.get_record(index)).eq(accounts));
+        assert!((0..).map_while(|index| table.get_record(index)).eq(accounts.iter().copied()));
+        table.set_record(70_001, &build_account(70_001));
+        for first_index in [0, 69_985, 69_990, 70_001, 80_000] {
+            let mut actual = [build_account(1); 16];
+            table.copy_records(first_index, &mut actual);
+            let expected =
+                (first_index as u64..).map(|index| build_account(if index <= 70_001 { index } else { 0 }));
+            assert!(expected.take(16).eq(actual), "first_index is {first_index}");
+        }
     }
 
     #[test]

@@ -78,14 +78,26 @@ impl<R: Pod> SharedVector<R> {
     /// Returns the record at `index` if it exists.
     #[inline]
     pub fn get_record(&self, index: usize) -> Option<R> {
-        (index < self.get_length()).then(|| {
-            let mut record = R::zeroed();
-            let targets: &mut [u64] = bytemuck::cast_slice_mut(std::slice::from_mut(&mut record));
-            for (target, word) in targets.iter_mut().zip(self.get_words(index)) {
-                *target = word.load(Ordering::Relaxed);
-            }
-            record
-        })
+        (index < self.get_length()).then(|| Self::load_record(self.get_words(index)))
+    }
+
+    /// Iterates over `record_count` records from `first_index` on, if all are among the initial ones.
+    #[inline]
+    pub fn iter_initial_records(
+        &self,
+        first_index: usize,
+        record_count: usize,
+    ) -> Option<impl Iterator<Item = R>> {
+        let range = first_index * Self::RECORD_WORDS..(first_index + record_count) * Self::RECORD_WORDS;
+        Some(self.initial_words.get(range)?.chunks_exact(Self::RECORD_WORDS).map(Self::load_record))
+    }
+
+    #[inline]
+    fn load_record(words: &[AtomicU64]) -> R {
+        let mut record = R::zeroed();
+        let targets: &mut [u64] = bytemuck::cast_slice_mut(std::slice::from_mut(&mut record));
+        targets.iter_mut().zip(words).for_each(|(target, word)| *target = word.load(Ordering::Relaxed));
+        record
     }
 
     /// Writes the record at `index`. Records that this adds before it are zero.
