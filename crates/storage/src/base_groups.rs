@@ -1,5 +1,8 @@
 //! Gives the auditor the base tables as canonical bytes. It verifies each copy against its own tree.
 
+#[cfg(feature = "fault-injection")]
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use mesa_auditor::{GroupSource, GroupedTable};
 use mesa_memory::{BaseTables, Record, SharedTable};
 
@@ -36,6 +39,10 @@ impl GroupSource for BaseGroups {
     }
 
     fn get_height(&self) -> u64 {
+        #[cfg(feature = "fault-injection")]
+        if IS_HEIGHT_HIDDEN.load(Ordering::Relaxed) {
+            return 0;
+        }
         self.0.get_height()
     }
 }
@@ -52,9 +59,17 @@ enum BaseFault {
 
 #[cfg(feature = "fault-injection")]
 static ACTIVE_FAULT: std::sync::OnceLock<BaseFault> = std::sync::OnceLock::new();
+#[cfg(feature = "fault-injection")]
+static IS_HEIGHT_HIDDEN: AtomicBool = AtomicBool::new(false);
 
 #[cfg(feature = "fault-injection")]
 impl BaseGroups {
+    /// Makes the auditor keep its overlay until the process ends. Without the guard's gate, the primary's wrong records enter
+    /// the base. The auditor must then continue with its own, or the node would restart and never serve the wrong result.
+    pub fn hide_height() {
+        IS_HEIGHT_HIDDEN.store(true, Ordering::Relaxed);
+    }
+
     /// Activates the fault `name` until the process ends.
     pub fn activate_fault(name: &str) -> Result<(), String> {
         let fault = match name {
