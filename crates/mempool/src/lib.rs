@@ -27,6 +27,7 @@ mod outbox;
 mod packer;
 mod pool;
 mod prediction;
+mod progress_table;
 mod throttle;
 #[cfg(test)]
 mod unpaid_work_tests;

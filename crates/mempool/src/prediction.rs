@@ -6,6 +6,7 @@ use foldhash::HashMap;
 use mesa_types::{Block, BlockId, ExecutedBlock, TransactionSummary};
 
 use crate::WalletTable;
+use crate::packer::PRELOADED_ENTRY_COUNT;
 
 /// The maximum number of retained blocks. Rule B3 leaves blocks beyond 32 unconfirmed ones empty.
 const MAX_BLOCK_COUNT: usize = 256;
@@ -70,10 +71,19 @@ impl Prediction {
             self.revert_blocks();
         }
         for block in chain.into_iter().skip(self.applied_blocks.len()) {
-            for entry in block.iter_entries() {
-                if let Some(TransactionSummary { sequence, nonce, .. }) = TransactionSummary::peek(entry) {
-                    self.wallets.record_ordered(entry, (sequence, nonce), block.get_header().slot);
+            let mut entries = block.iter_entries().filter_map(|entry| {
+                TransactionSummary::peek(entry).map(|summary| (entry, (summary.sequence, summary.nonce)))
+            });
+            let mut group = Vec::with_capacity(PRELOADED_ENTRY_COUNT);
+            loop {
+                group.extend(entries.by_ref().take(PRELOADED_ENTRY_COUNT));
+                if group.is_empty() {
+                    break;
                 }
+                self.wallets.preload_rows(group.iter().map(|(_, (sequence, _))| *sequence));
+                group.drain(..).for_each(|(entry, key)| {
+                    self.wallets.record_ordered(entry, key, block.get_header().slot)
+                });
             }
             self.push_applied(block);
         }

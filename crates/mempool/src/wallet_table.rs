@@ -1,7 +1,6 @@
 //! What origins and leaders need to know about senders. Only a sequence with unconfirmed entries has a row.
 
 use std::collections::BTreeSet;
-use std::collections::hash_map::Entry;
 use std::ops::Range;
 
 use foldhash::{HashMap, HashSet};
@@ -14,24 +13,15 @@ use mesa_types::{
 
 use crate::allowances::{Allowances, SenderId};
 use crate::credit::Credit;
+use crate::packer::PRELOADED_ENTRY_COUNT;
+use crate::progress_table::{Progress, ProgressTable};
 use crate::wallet_source::{WalletCache, WalletSource, iter_changed_nonces};
 
+const FEE_EVENT_TAG: u8 = 0;
 /// A header, a `fee` and a `wallet_recovered`. Longer receipts, such as a transfer's, need no decoding.
 const MAX_RECOVERY_RECEIPT_BYTES: usize = RECEIPT_HEADER_BYTES + 21 + 5;
 /// A recovery is remembered for at least this many blocks, the most that a leader streams ahead of confirmation.
 const RECOVERY_RETENTION_BLOCKS: u64 = 256;
-
-/// The nonces of one sequence that the unconfirmed blocks consume.
-///
-/// The row of a permanent sequence is taken from the entries alone, because reading every sender of every block was most
-/// of this thread's work. [`WalletTable::get_progress`] compares it with the state.
-#[derive(Clone, Copy)]
-struct Progress {
-    confirmed_nonce: u64,
-    tip_nonce: u64,
-    /// With the sequence, it selects the row's [`SenderId`].
-    is_trade: bool,
-}
 
 /// What a block on the chain tip would do with a transaction that has the right nonce and valid signatures.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,8 +35,9 @@ pub(crate) enum Validity {
 /// Each wallet's keys in the confirmed state, and its nonces there and at the chain tip.
 pub struct WalletTable {
     records: WalletCache,
-    /// The sequences whose `tip_nonce` is above their `confirmed_nonce`.
-    rows: HashMap<SequenceId, Progress>,
+    /// The sequences whose `tip_nonce` is above their `confirmed_nonce`. The row of a permanent sequence is taken from the entries
+    /// alone, because reading every sender of every block was most of this thread's work. [`Self::get_progress`] compares it with the state.
+    rows: ProgressTable,
     /// The unconfirmed entries of all temporary sequences of each key. None is 0.
     temporary_entry_counts: HashMap<SenderId, u64>,
     allowances: Allowances,
@@ -69,7 +60,7 @@ impl WalletTable {
     pub fn new(min_fee: u64, source: Box<dyn WalletSource>) -> Self {
         Self {
             records: WalletCache::new(source),
-            rows: HashMap::default(),
+            rows: ProgressTable::default(),
             temporary_entry_counts: HashMap::default(),
             allowances: Allowances::default(),
             min_fee,
@@ -85,7 +76,7 @@ impl WalletTable {
     /// Returns `None` if the wallet does not exist.
     #[inline]
     fn get_progress(&self, sequence: SequenceId) -> Option<Progress> {
-        let row = self.rows.get(&sequence).copied();
+        let row = self.rows.get_row(sequence);
         if row.is_some() && sequence.is_temporary() {
             return row;
         }
@@ -100,7 +91,7 @@ impl WalletTable {
     /// wrong ones, until the confirmation of its block rebuilds the prediction.
     #[inline]
     pub(crate) fn find_ordered_nonces(&self, sequence: SequenceId) -> Option<Range<u64>> {
-        self.rows.get(&sequence).map(|row| row.confirmed_nonce..row.tip_nonce)
+        self.rows.get_row(sequence).map(|row| row.confirmed_nonce..row.tip_nonce)
     }
 
     /// Returns the owner of the allowance that the well-formed `entry` of `sequence` uses.
@@ -114,13 +105,15 @@ impl WalletTable {
 
     /// A row that starts after `nonce` keeps its start.
     fn confirm_nonce(&mut self, sequence: SequenceId, nonce: u64) {
-        let Entry::Occupied(mut row) = self.rows.entry(sequence) else { return };
-        let Progress { confirmed_nonce, tip_nonce, is_trade } = *row.get();
+        let Some(row @ Progress { confirmed_nonce, tip_nonce, is_trade }) = self.rows.get_row(sequence)
+        else {
+            return;
+        };
         let nonce = nonce.clamp(confirmed_nonce, tip_nonce);
         if nonce == tip_nonce {
-            row.remove();
+            self.rows.remove_row(sequence);
         } else {
-            row.get_mut().confirmed_nonce = nonce;
+            self.rows.set_row(sequence, Progress { confirmed_nonce: nonce, ..row });
         }
         if sequence.is_temporary() {
             let sender = SenderId { wallet: sequence.wallet, is_trade, is_temporary: true };
@@ -138,8 +131,11 @@ impl WalletTable {
         self.rekeyed_wallets.clear();
         self.unpaid_sequences.clear();
         self.unpaid_keys.clear();
-        iter_changed_nonces(&executed.delta)
-            .for_each(|(sequence, nonce)| self.confirm_nonce(sequence, nonce));
+        let mut upcoming = iter_changed_nonces(&executed.delta).skip(PRELOADED_ENTRY_COUNT);
+        for (sequence, nonce) in iter_changed_nonces(&executed.delta) {
+            self.preload_rows(upcoming.next().map(|(sequence, _)| sequence));
+            self.confirm_nonce(sequence, nonce);
+        }
         self.key_change_slots.retain(|_, slot| *slot > executed.block.get_header().slot);
         let height = executed.block.get_header().height;
         if height.is_multiple_of(RECOVERY_RETENTION_BLOCKS) {
@@ -155,8 +151,10 @@ impl WalletTable {
             self.rekeyed_wallets.extend(Transaction::peek_key_change(entry));
         }
         // An unpaid entry revokes what this gives, so that it counts wherever it is in its block.
-        self.allowances.preload_senders(consuming_senders.iter().copied());
-        consuming_senders.into_iter().for_each(|sender| self.allowances.record_fee(sender));
+        for senders in consuming_senders.chunks(PRELOADED_ENTRY_COUNT) {
+            self.allowances.preload_senders(senders.iter().copied());
+            senders.iter().for_each(|sender| self.allowances.record_fee(*sender));
+        }
         let mut unpaid_count = 0;
         for (entry, receipt) in iter_results() {
             let is_unpaid = self.is_unpaid(receipt);
@@ -193,7 +191,7 @@ impl WalletTable {
 
     /// A rejection does not count, because any leader can put another wallet's transaction into a block twice.
     fn is_unpaid(&self, receipt: ReceiptView<'_>) -> bool {
-        let has_fee = || matches!(receipt.iter_events().next(), Some(Event::Fee(_)));
+        let has_fee = || receipt.as_bytes().get(RECEIPT_HEADER_BYTES) == Some(&FEE_EVENT_TAG);
         let code = receipt.get_code();
         code == Code::InsufficientFeeFunds || (!code.is_rejection() && self.min_fee > 0 && !has_fee())
     }
@@ -302,15 +300,16 @@ impl WalletTable {
         self.records.load_wallets(wallets);
     }
 
-    /// Reads the rows of `sequences` into the CPU's cache. A loop without other work overlaps the misses.
-    pub(crate) fn preload_rows(&self, sequences: impl Iterator<Item = SequenceId>) {
-        std::hint::black_box(sequences.filter(|sequence| self.rows.contains_key(sequence)).count());
+    /// Starts loading the rows of `sequences` into the CPU's cache.
+    #[inline]
+    pub(crate) fn preload_rows(&self, sequences: impl IntoIterator<Item = SequenceId>) {
+        sequences.into_iter().for_each(|sequence| self.rows.prefetch_row(sequence));
     }
 
     /// Reads everything that a leader needs to know about `sequences`.
     pub(crate) fn preload_senders(&self, sequences: impl Iterator<Item = SequenceId> + Clone) {
-        self.preload_wallets(sequences.clone().map(|sequence| sequence.wallet));
         self.preload_rows(sequences.clone());
+        self.preload_wallets(sequences.clone().map(|sequence| sequence.wallet));
         self.allowances.preload_senders(sequences.map(|sequence| SenderId {
             wallet: sequence.wallet,
             is_trade: sequence.is_trade(),
@@ -322,12 +321,12 @@ impl WalletTable {
     /// consume it; if it does not, the confirmation of its block rebuilds the prediction.
     pub(crate) fn record_ordered(&mut self, entry: &[u8], (sequence, nonce): (SequenceId, u64), slot: Slot) {
         let (tip_nonce, is_temporary) = (nonce.saturating_add(1), sequence.is_temporary());
-        match self.rows.entry(sequence) {
-            Entry::Occupied(mut row) if !is_temporary && row.get().tip_nonce == nonce => {
-                row.get_mut().tip_nonce = tip_nonce
+        match self.rows.get_row(sequence) {
+            Some(row) if !is_temporary && row.tip_nonce == nonce => {
+                self.rows.set_row(sequence, Progress { tip_nonce, ..row })
             }
-            Entry::Vacant(row) if !is_temporary => {
-                row.insert(Progress { confirmed_nonce: nonce, tip_nonce, is_trade: false });
+            None if !is_temporary => {
+                self.rows.set_row(sequence, Progress { confirmed_nonce: nonce, tip_nonce, is_trade: false })
             }
             _ => self.record_checked(entry, sequence, nonce),
         }
@@ -347,19 +346,19 @@ impl WalletTable {
             let sender = SenderId { wallet: sequence.wallet, is_trade: row.is_trade, is_temporary: true };
             *self.temporary_entry_counts.entry(sender).or_default() += 1;
         }
-        self.rows.insert(sequence, Progress { tip_nonce: nonce.saturating_add(1), ..row });
+        self.rows.set_row(sequence, Progress { tip_nonce: nonce.saturating_add(1), ..row });
     }
 
     /// Reverts every call of [`Self::record_ordered`].
     pub(crate) fn clear_ordered(&mut self) {
         self.key_change_slots.clear();
-        self.rows.clear();
+        self.rows.clear_rows();
         self.temporary_entry_counts.clear();
     }
 
     #[cfg(test)]
     pub(crate) fn count_rows(&self) -> usize {
-        self.rows.len() + self.temporary_entry_counts.len()
+        self.rows.count_rows() + self.temporary_entry_counts.len()
     }
 
     /// Applies the specification's rejections to `transaction` at `clock`, except those of signatures and the nonce.
