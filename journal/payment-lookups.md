@@ -13,7 +13,7 @@
 | **Scan the retained records that the history lacks, and search the index for the rest** | Chosen. No new state. A log of at most 256 records per requested id is scanned whole, which is cheaper than the index |
 
 - **A scan is audited.** The node hashes the records that it has read up to the auditor's chain value. A record from the history is derived from a receipt that the auditor has checked.
-- **Completeness is per wallet.** It holds if nothing was evicted, if the node has every block of a chain without a predecessor, or if its newest range of blocks has the wallet's record 0. So a pruned node answers for a wallet that began to pay recently. Otherwise the status is `history_unavailable`, never `not_found`.
+- **Completeness is per wallet.** It holds if nothing was evicted, if the node has every block of a chain without a predecessor, or if its newest range of blocks has the wallet's record 0. So a pruned node answers for a wallet that began to pay recently. Otherwise the status is `history_unavailable`, never `not_found`. On a successor chain that is permanent for a wallet whose log has evicted a predecessor's record.
 - **A position belongs to an id, not to the response.** A response's position could be used for an id whose answer did not permit it. After a failure the field is `retryPosition`, so a program that knows only `position` does not retry by accident.
 - **The history has one index entry per id**, and one per transaction and group of 256 records, which pages of evicted records use. Both are in the references' key space: failed attempts make one id's key frequent, and the space of transaction ids assumes unique keys. The files' format is unchanged, so every release's history opens.
 - **An expired temporary sequence leaves the state.** The served check keeps the last 524,288 removed sequences, so `expired` usually needs no history. Beyond that, the node needs its history of the 120 s before the deadline.

@@ -23,6 +23,28 @@ async fn connect_client(address: &str, key: &SigningKey) -> Client {
     client
 }
 
+/// Pays `PAYMENT_COUNT` ids, which evicts the first ones.
+async fn submit_payments(address: &str, key: &SigningKey) -> Wallet {
+    let client = connect_client(address, key).await;
+    let mut wallet = Wallet::open(client, ALICE, SigningKey::from_seed(key.get_seed())).await.unwrap();
+    wallet.set_payment_options(PaymentOptions { max_log_records: 64, ..PaymentOptions::default() });
+    let transfer = Instruction::Transfer {
+        leg: Leg { from: ALICE_USD, to: BOB_USD, amount: 1 },
+        reference: Reference::default(),
+    };
+    let payments =
+        Vec::from_iter((0..PAYMENT_COUNT).map(|number| (build_id(number).into(), transfer.clone())));
+    assert!(
+        wallet
+            .submit_payments(payments, Commitment::Confirmed)
+            .await
+            .unwrap()
+            .iter()
+            .all(|outcome| outcome.is_applied())
+    );
+    wallet
+}
+
 /// Returns the statuses of the first id, which is evicted, and of an unused one.
 async fn read_statuses(client: &Client) -> Result<Vec<PaymentStatus>, ClientError> {
     let mut statuses = Vec::new();
@@ -77,24 +99,7 @@ fn private_archive_and_history_store_have_the_ids_that_a_pruned_validator_refuse
     let (alice_key, bob_key) = (read_key("alice"), read_key("bob"));
 
     network.runtime.block_on(async {
-        let client = connect_client(&gateway, &alice_key).await;
-        let mut wallet =
-            Wallet::open(client, ALICE, SigningKey::from_seed(alice_key.get_seed())).await.unwrap();
-        wallet.set_payment_options(PaymentOptions { max_log_records: 64, ..PaymentOptions::default() });
-        let transfer = Instruction::Transfer {
-            leg: Leg { from: ALICE_USD, to: BOB_USD, amount: 1 },
-            reference: Reference::default(),
-        };
-        let payments =
-            Vec::from_iter((0..PAYMENT_COUNT).map(|number| (build_id(number).into(), transfer.clone())));
-        assert!(
-            wallet
-                .submit_payments(payments, Commitment::Confirmed)
-                .await
-                .unwrap()
-                .iter()
-                .all(|outcome| outcome.is_applied())
-        );
+        let wallet = submit_payments(&gateway, &alice_key).await;
         // The masked proof of a trade sequence shares its root with the payment log's tables.
         let trade_key = SigningKey::from_seed([7; 32]);
         let grant = Instruction::GrantTradeKey { key: trade_key.get_public_key() };
@@ -135,4 +140,27 @@ fn private_archive_and_history_store_have_the_ids_that_a_pruned_validator_refuse
             assert_eq!(read_statuses(&payee).await.unwrap_err().get_code(), Some(ErrorCode::Forbidden));
         });
     }
+}
+
+#[test]
+fn successor_chain_denies_no_id_that_its_predecessor_may_have_evicted() {
+    let mut network = PaymentCluster::start(build_tuning());
+    let key = network.cluster.get_directory().read_wallet("alice").unwrap().key;
+    network.runtime.block_on(submit_payments(&network.cluster.get_rpc_address(0), &key));
+    network.wait_for_blocks(0, 100);
+    network.cluster.kill_all().unwrap();
+    network.write_successor("successor", &network.format_sources([0])).unwrap();
+    let mut network = network.start_successor("successor");
+    network.wait_for_blocks(0, 100);
+    network.runtime.block_on(async {
+        let client = connect_client(&network.cluster.get_rpc_address(0), &key).await;
+        assert_eq!(read_statuses(&client).await.unwrap(), [PaymentStatus::HistoryUnavailable; 2]);
+        let method = GetPayments { wallet: ALICE, payment_ids: vec![build_id(PAYMENT_COUNT - 1)] };
+        let retained = client.read(&method, ReadOptions::FINALIZED).await.unwrap().value.remove(0);
+        let code = retained.record.map(|record| record.code);
+        assert_eq!((code, retained.position), (Some(mesa_types::Code::Applied), None));
+        let method = GetPaymentRecords { wallet: ALICE, first_index: 0, limit: None };
+        let error = client.read(&method, ReadOptions::FINALIZED).await.unwrap_err();
+        assert_eq!(error.get_code(), Some(mesa_client::api::ErrorCode::HistoryUnavailable), "{error}");
+    });
 }
