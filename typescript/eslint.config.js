@@ -2,7 +2,7 @@ import javascript from "@eslint/js";
 import { defineConfig } from "eslint/config";
 import typescript from "typescript-eslint";
 
-export default defineConfig({ ignores: ["**/dist"] }, javascript.configs.recommended, {
+export default defineConfig({ ignores: ["**/dist", "src/schema.ts"] }, javascript.configs.recommended, {
   files: ["**/*.ts"],
   extends: [typescript.configs.strictTypeChecked],
   languageOptions: { parserOptions: { projectService: true } },

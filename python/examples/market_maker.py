@@ -76,8 +76,8 @@ class Bot:
         await self.has_changed.wait()
         while True:
             self.has_changed.clear()
-            timer = instructions.schedule_cancel(
-                MARKET, await self.client.estimate_slot_after(CANCEL_SECONDS)
+            timer = instructions.build_scheduled_cancel(
+                MARKET, await self.client.estimate_expiry_after(CANCEL_SECONDS)
             )
             quotes = instructions.replace_quotes(MARKET, self.build_quotes())
             outcomes = await self.wallet.execute_instructions([timer, quotes], "confirmed")

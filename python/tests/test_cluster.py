@@ -136,7 +136,7 @@ async def test_proven_receipts_equal_the_reported_ones_for_every_event(
     assert len(event_types) == 12
 
     assert (await client.get_orders(0, alice.id)).value == models.Seat(
-        5, 3, 200, 0, None, [models.Order(2**64 - 1, "sell", 100, 3, 0)]
+        5, 3, 200, 0, [models.Order(2**64 - 1, "sell", 100, 3, 0)]
     )
     assert [asset.symbol for asset in (await client.get_assets()).value] == ["USD", "EUR", "ACME", "GOLD"]
     assert (await client.get_markets()).value[1] == models.Market(1, 3, 0, 1, 1)

@@ -9,9 +9,8 @@ from test_known_issues import run_command
 from test_known_storage_issues import Network, network, wait_until
 from test_successors import stop_validator
 
-from mesa_client import Client, ClientOptions, Wallet
+from mesa_client import Client, ClientOptions
 from mesa_client.errors import MesaError
-from mesa_client.payment_queue import PaymentQueue
 
 __all__ = ["network"]
 
@@ -32,12 +31,6 @@ async def test_an_error_shows_only_the_host(cluster: Cluster, scheme: str) -> No
         text = "".join(traceback.format_exception(caught.value))
         assert f"{scheme}://{expected}" in text
         assert "dummy" not in text
-
-
-async def test_an_error_omits_the_password_of_a_store(alice: Wallet) -> None:
-    with pytest.raises(ValueError) as caught:
-        await PaymentQueue.open(alice, "postgres://127.0.0.1:dummy-1/dummy-2@127.0.0.1/payments")
-    assert "dummy" not in str(caught.value)
 
 
 def test_help_of_audit_hides_the_rpc_password(cluster: Cluster) -> None:

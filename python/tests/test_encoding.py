@@ -9,8 +9,20 @@ import pytest
 from conftest import REPOSITORY
 
 from mesa_client import SignedTransaction, SigningKey, TransactionBody, instructions
+from mesa_client.batches import measure_fields
+from mesa_client.extensions import (
+    FIRST_POSITION,
+    Extension,
+    PaymentReturn,
+    TemporarySequence,
+    compute_terms_hash,
+)
 from mesa_client.instructions import Instruction, Leg, Quote
+from mesa_client.models import PositionInfo
+from mesa_client.payments.attempts import PAYMENT_TAGS
+from mesa_client.payments.positions import advance_position
 from mesa_client.receipts import FINAL_CODE_NAMES
+from mesa_client.transactions import decode_body
 
 DOCUMENT = json.loads((REPOSITORY / "docs/test-vectors.json").read_bytes())
 KEYS = {key["wallet"]: SigningKey(bytes.fromhex(key["seed"])) for key in DOCUMENT["keys"]}
@@ -58,11 +70,45 @@ def test_vector_is_reproduced(vector: dict[str, Any]) -> None:
         sponsor,
         vector["salt"] is not None,
     )
+    assert 1 + measure_fields(instruction.encoding[0], instruction.encoding[1:]) == len(instruction.encoding)
     assert (body.encode().hex(), body.compute_id(chain_id)) == (vector["body"], vector["id"])
     transaction = body.attach_authorizations(
         chain_id, [KEYS[signer] for signer in (wallet, *body.list_cosigners())]
     )
     assert transaction == SignedTransaction.decode(chain_id, base64.b64decode(vector["transaction"]))
+
+
+@pytest.mark.parametrize(
+    "vector", DOCUMENT["version_5_vectors"], ids=lambda item: item["instruction"]["name"]
+)
+def test_vector_of_version_5_is_reproduced(vector: dict[str, Any]) -> None:
+    fields = convert_fields(vector["instruction"])
+    fields.update({name: vector["instruction"][name] for name in fields.keys() & {"terms_hash"}})
+    instruction: Instruction = getattr(instructions, fields.pop("name"))(**fields)
+    sequence, position = vector["sequence"], vector["position"]
+    extension = Extension(
+        sequence and TemporarySequence(sequence["number"], sequence["deadline_ms"]),
+        PositionInfo(**position) if position else FIRST_POSITION,
+        PaymentReturn(**vector["return"]) if vector["return"] else vector["payment_ids"] or (),
+    )
+    wallet, nonce, deadline_ms, fee, fee_account = (
+        int(vector[name]) for name in ("wallet", "nonce", "deadline_ms", "fee", "fee_account")
+    )
+    body = TransactionBody(wallet, nonce, deadline_ms, fee, fee_account, instruction, extension=extension)
+    assert (body.encode().hex(), body.compute_required_fee(1)) == (vector["body"], fee)
+    decoded = decode_body(body.encode())
+    assert (decoded.instruction.encoding, decoded.extension) == (instruction.encoding, extension)
+    assert list(extension.list_ids()) == vector["payment_ids"]
+    if extension.sequence:
+        assert extension.sequence.compute_name(bytes.fromhex(KEYS[wallet].public_key)) == sequence["name"]
+    if vector["payment_ids"] and instruction.encoding[0] in PAYMENT_TAGS:
+        assert [compute_terms_hash(instruction.encoding)] == vector["terms_hashes"]
+
+
+def test_chain_value_of_the_vector_is_reproduced() -> None:
+    step = DOCUMENT["payment_log_step"]
+    position = advance_position(PositionInfo(9, step["chain_value"]), bytes.fromhex(step["record"]))
+    assert position == PositionInfo(10, step["next_chain_value"])
 
 
 def test_code_names_match_the_openrpc_document() -> None:

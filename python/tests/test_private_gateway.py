@@ -16,8 +16,8 @@ import pytest
 from conftest import PROGRAM, REPOSITORY, Cluster, reserve_ports, run_cluster
 from test_cluster import require_applied
 from test_faults import BOB_ACME, BOB_USD
+from test_payments import PAYMENT, evict_records, start_worker
 from test_private_commands import Shell
-from test_queue_scenarios import PROGRAMS, Launcher
 
 from mesa_client import Client, ClientOptions, Wallet, instructions
 from mesa_client.models import Page, Response, TransactionRecord
@@ -136,40 +136,35 @@ def run_program(cluster: Cluster, source: str) -> subprocess.CompletedProcess[st
     )
 
 
-def test_programs_pay_once_across_the_pruning_of_a_payment(cluster: Cluster, tmp_path: Path) -> None:
-    creation, payment = list_code_blocks("payment-queue", "python")
-    assert run_program(cluster, creation).returncode == 0
-    first = run_program(cluster, payment)
-    assert first.stdout.startswith("applied"), first.stderr
+def test_program_pays_once_across_the_pruning_of_its_payment(cluster: Cluster, tmp_path: Path) -> None:
+    """After its payment, the program reads the payee's balance, which the payer's key does not cover."""
+    program = list_code_blocks("python", "python")[0]
+    assert "needs a token of its owner" in run_program(cluster, program).stderr
     wait_for_pruning(cluster)
-    assert run_program(cluster, payment).stdout == first.stdout
-    # This program also pays 12.50, and then reads the payee's balance, which the payer's key does not cover.
-    assert (
-        "needs a token of its owner" in run_program(cluster, list_code_blocks("python", "python")[0]).stderr
-    )
-    assert "1000025.00" in Shell(cluster, tmp_path / "shell").run_command("balance bob").stdout.replace(
-        ",", ""
-    )
+    assert "needs a token of its owner" in run_program(cluster, program).stderr
+    balances = Shell(cluster, tmp_path / "shell").run_command("balance bob").stdout.replace(",", "").split()
+    assert "1000012.50" in balances
 
 
-async def test_rust_programs_pay_once_across_the_pruning_of_a_payment(
+async def test_payments_continue_after_a_token_expires_and_evicted_records_are_pruned(
     cluster: Cluster, tmp_path: Path
 ) -> None:
-    """The queue's first worker outlives its token, and the second has a pruned payment of another payer."""
-    launcher, store = Launcher(PROGRAMS["python"], cluster, cluster.addresses), str(tmp_path / "payments.db")
-    async with launcher.run_worker("create", store) as worker:
-        first = await worker.submit_payment("INV-1")
+    async with await Client.connect(cluster.addresses, CLIENT_OPTIONS) as client:
+        first = await (wallet := await start_worker(cluster, client)).submit_payment("INV-1", PAYMENT)
         await asyncio.sleep(TOKEN_LIFETIME_SECONDS + 1)
-        assert (await worker.submit_payment("INV-2")).code == "applied"
-    command = [str(RUST_EXAMPLES / "wallet"), str(cluster.directory), cluster.addresses[0]]
-    output = await asyncio.to_thread(subprocess.check_output, command, env=TRUSTING_ENVIRONMENT, text=True)
-    assert "is Applied" in output
-    await asyncio.to_thread(wait_for_pruning, cluster)
-    async with launcher.run_worker("open", store) as worker:
-        repeated, new = await worker.submit_payments({"INV-1": 1, "INV-3": 1})
-    assert (repeated, first.code, new.code) == (first, "applied", "applied")
+        await evict_records(wallet)
+        await asyncio.to_thread(wait_for_pruning, cluster)
+        wallet = await start_worker(cluster, client)
+        repeated, new = await wallet.submit_payments([("INV-1", PAYMENT), ("INV-2", PAYMENT)])
+    assert (repeated.is_repeated, repeated.height, repeated.code) == (True, first.height, "applied")
+    assert new.is_applied
     balances = Shell(cluster, tmp_path / "shell").run_command("balance bob").stdout.replace(",", "").split()
-    assert {"1000012.50", "1000000.03"} <= set(balances)
+    assert "1000000.62" in balances
+
+
+def test_rust_example_pays_on_a_private_node(cluster: Cluster) -> None:
+    command = [str(RUST_EXAMPLES / "wallet"), str(cluster.directory), cluster.addresses[0]]
+    assert "is Applied" in subprocess.check_output(command, env=TRUSTING_ENVIRONMENT, text=True)
 
 
 @pytest.mark.parametrize("language", ["python", "rust"])

@@ -14,17 +14,22 @@ from mesa_client import InvalidResponseError, SignedTransaction, models
 from mesa_client.connection import decode_json
 from mesa_client.receipts import FINAL_CODE_NAMES, decode_receipt
 from mesa_client.record_checks import check_record, read_instruction
-from mesa_client.transactions import SPONSORED_VERSIONS
+from mesa_client.transactions import SPONSORED_VERSIONS, decode_body
 
 CHAIN_ID = "07" * 32
 RECEIPT_HEADER_BYTES = 40
 FIRST_COSIGNER_OFFSET = 34
+CODES = {name: number for number, name in FINAL_CODE_NAMES.items()}
 ALTERED_FIELDS: dict[type, str] = {
     models.Debit: "account",
     models.Credit: "account",
     models.OrderPlaced: "quantity",
     models.HoldPlaced: "hold_id",
     models.HoldClosed: "hold_id",
+    models.TimedHoldPlaced: "hold_id",
+    models.PaymentRecorded: "wallet",
+    models.PaymentLogResized: "wallet",
+    models.GuardiansChanged: "wallet",
 }
 
 
@@ -38,6 +43,16 @@ def encode_order(tag: int, order: models.OrderChange) -> bytes:
         order.quantity,
     )
     return struct.pack("<BIIQ?QQ", tag, *fields)
+
+
+def encode_hold(tag: int, event: Any) -> bytes:
+    return struct.pack("<BIIQ", tag, event.from_account, event.to_account, event.hold_id)
+
+
+def compute_sequence_name(signed: SignedTransaction) -> str | None:
+    extension = decode_body(body := signed.get_body()).extension
+    sequence = extension.sequence if extension else None
+    return sequence.compute_name(signed.encoding[len(body) :][:32]) if sequence else None
 
 
 def encode_event(event: models.Event) -> bytes:
@@ -63,8 +78,7 @@ def encode_event(event: models.Event) -> bytes:
         case models.WalletRecovered():
             return struct.pack("<BI", 15, event.wallet)
         case models.PaymentFailed():
-            numbers = {name: number for number, name in FINAL_CODE_NAMES.items()}
-            return struct.pack("<BBH", 18, event.index, numbers[event.code])
+            return struct.pack("<BBH", 18, event.index, CODES[event.code])
         case models.InstructionStarted():
             return struct.pack("<BB", 19, event.index)
         case models.HoldChanged(source, target, hold_id, amount, expiry_slot):
@@ -79,6 +93,30 @@ def encode_event(event: models.Event) -> bytes:
             return encode_order(7 if isinstance(event, models.OrderPlaced) else 8, event)
         case models.Fill():
             return encode_order(9, event.maker) + struct.pack("<Q", event.remaining)
+        case models.TimedHoldPlaced() | models.TimedHoldChanged():
+            tag = 22 if isinstance(event, models.TimedHoldPlaced) else 23
+            return encode_hold(tag, event) + struct.pack("<QQ", event.amount, event.deadline_ms)
+        case models.AcceptanceRequested():
+            return encode_hold(24, event) + bytes.fromhex(event.terms_hash)
+        case models.HoldRejected():
+            return encode_hold(25, event) + event.reason.encode()
+        case models.AcceptanceSet():
+            return struct.pack("<BI?", 26, event.wallet, event.requires_acceptance)
+        case models.GuardiansChanged():
+            return struct.pack("<BII?", 27, event.wallet, event.guardian, event.is_added)
+        case models.PaymentRecorded():
+            hashes = bytes.fromhex(event.payment_id + event.terms_hash)
+            return struct.pack("<BIQ40sH", 28, event.wallet, event.index, hashes, CODES[event.code])
+        case models.PaymentRepeated():
+            return struct.pack("<BIQQH", 29, event.wallet, event.index, event.height, CODES[event.code])
+        case models.PaymentLogResized():
+            return struct.pack("<BIIQQ", 30, event.wallet, event.page_count, event.first_index, event.deposit)
+        case models.CapacitySet():
+            return struct.pack("<BI", 31, event.number)
+        case models.RegistrarSet():
+            return struct.pack("<BI?", 32, event.wallet, event.is_registrar)
+        case models.OpeningRestricted():
+            return struct.pack("<B?", 33, event.is_opening_restricted)
     assert not isinstance(event, models.UnknownEvent)
     hold = struct.pack("<IIQQ", event.from_account, event.to_account, event.hold_id, event.amount)
     if isinstance(event, models.HoldPlaced):
@@ -103,11 +141,12 @@ def iter_records(file_name: str) -> Iterator[models.TransactionRecord]:
                     0,
                     0,
                     "finalized",
-                    signed.wallet,
-                    signed.nonce,
                     reference.decode(errors="replace"),
                     entry,
                     decoded,
+                    wallet=signed.wallet,
+                    nonce=signed.nonce,
+                    sequence=compute_sequence_name(signed),
                     sponsor=struct.unpack_from("<I", entry, FIRST_COSIGNER_OFFSET)[0]
                     if is_sponsored
                     else None,
@@ -115,7 +154,7 @@ def iter_records(file_name: str) -> Iterator[models.TransactionRecord]:
 
 
 @pytest.mark.parametrize(
-    "file_name", [f"execution-vectors{suffix}.json" for suffix in ("", "-2", "-3", "-4", "-5")]
+    "file_name", [f"execution-vectors{suffix}.json" for suffix in ("", "-2", "-3", "-4", "-5", "-7")]
 )
 def test_receipts_pass_and_altered_ones_fail(file_name: str) -> None:
     alteration_count = 0

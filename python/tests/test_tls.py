@@ -48,9 +48,11 @@ async def test_wallet_pays_and_subscribes_with_tokens_for_the_dialed_host(
 ) -> None:
     send_request, tokens = Socket.send_request, list[str]()
 
-    async def record_tokens(socket: Socket, request_id: int, method: str, params: Mapping[str, Any]) -> None:
+    async def record_tokens(
+        socket: Socket, request_id: int, method: str, params: Mapping[str, Any], *rest: Any
+    ) -> None:
         tokens.extend(params.get("tokens", ()))
-        await send_request(socket, request_id, method, params)
+        await send_request(socket, request_id, method, params, *rest)
 
     monkeypatch.setattr(Socket, "send_request", record_tokens)
     async with await connect_client(cluster.addresses, tls) as client:

@@ -21,7 +21,7 @@ async def test_stream_reports_a_reduction_a_fill_and_an_expiry(
             == (await client.get_block(first.context.height, commitment="confirmed")).value.timestamp_ms
         )
         assert isinstance(snapshot, models.OrdersSnapshot)
-        assert snapshot.seats[0].orders == [models.Order(1, "sell", 100, 9, 0, 2**40)]
+        assert snapshot.seats[0].orders == [models.Order(1, "sell", 100, 9, 0, expiry_slot=2**40)]
         orders.apply_update(snapshot)
 
         reduction = await alice.execute_instruction(instructions.reduce_order(0, 1, 4))

@@ -14,14 +14,21 @@ from .errors import (
     InvalidResponseError,
     KeyChangeIncompleteError,
     MesaError,
+    MigrationRequiredError,
     OutcomeUnknownError,
+    PaymentConflictError,
+    PaymentIdsUnsupportedError,
+    PaymentUnresolvedError,
+    ReservationFailedError,
     RpcError,
     SignerError,
     TransportError,
+    UnconfirmedError,
     WrongChainError,
 )
 from .keys import SigningKey
 from .orders import LocalOrders
+from .payments.keys import PaymentKey, PaymentOptions, PaymentOutcome
 from .signers import Signer
 from .submission import Outcome, Resolution, TransactionState, is_applied
 from .subscription import Subscription
@@ -44,8 +51,16 @@ __all__ = [
     "LocalBook",
     "LocalOrders",
     "MesaError",
+    "MigrationRequiredError",
     "Outcome",
     "OutcomeUnknownError",
+    "PaymentConflictError",
+    "PaymentIdsUnsupportedError",
+    "PaymentKey",
+    "PaymentOptions",
+    "PaymentOutcome",
+    "PaymentUnresolvedError",
+    "ReservationFailedError",
     "Resolution",
     "RpcError",
     "SignedTransaction",
@@ -58,6 +73,7 @@ __all__ = [
     "TransactionState",
     "TransactionTracker",
     "TransportError",
+    "UnconfirmedError",
     "Wallet",
     "WrongChainError",
     "encode_address",

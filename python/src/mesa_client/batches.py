@@ -1,11 +1,52 @@
-"""Splits an encoded batch into its instructions, and its receipt into their events."""
+"""Measures an encoded instruction, splits a batch into its parts, and its receipt into their events."""
 
 from . import models
 from .instructions import ATOMIC_BATCH_TAG, TRANSFER_BATCH_TAG
 
-_FIXED_FIELD_BYTES = {9: 16, 10: 16, 12: 12, 14: 12, 27: 20, 28: 39}
-_COUNTED_FIELD_BYTES = {1: (16, 1), 11: (31, 8), 13: (4, 25)}
-"""The offset of the count that ends an instruction's fixed fields, and the length of a counted item."""
+_LAYOUT_TAGS: dict[tuple[int, ...], tuple[int, ...]] = {
+    (): (0, 47),
+    (1,): (44, 51),
+    (5,): (36, 50),
+    (8,): (6,),
+    (9,): (23, 31, 46),
+    (12,): (12, 14, 40),
+    (13,): (24,),
+    (16,): (3, 4, 9, 10, 17),
+    (17,): (45,),
+    (20,): (27,),
+    (21,): (7, 22),
+    (24,): (8, 16),
+    (32,): (5, 18, 19, 29, 30, 34, 38),
+    (36,): (26,),
+    (39,): (28, 39),
+    (40,): (43,),
+    (106,): (49,),
+    (16, -1): (1,),
+    (24, -1): (15, 21, 35, 37, 41),
+    (36, -1): (42,),
+    (31, -8): (11,),
+    (4, -25): (13,),
+    (-16, -1): (2,),
+    (-4, 2): (25,),
+    (-20,): (48,),
+}
+"""A positive number is a length in bytes. A negative one is a count, followed by items of that length."""
+_LAYOUTS = {tag: layout for layout, tags in _LAYOUT_TAGS.items() for tag in tags}
+
+
+def _find_end(tag: int, fields: bytes, offset: int) -> int:
+    for length in _LAYOUTS[tag]:
+        offset += length if length > 0 else 1 - length * fields[offset]
+    return offset
+
+
+def measure_fields(tag: int, fields: bytes) -> int:
+    """Returns the length of the instruction's fields. `approve_change` and unknown tags raise `KeyError`."""
+    if tag == TRANSFER_BATCH_TAG:
+        return 5 + sum(len(part) - 4 for _, part in list_parts(tag, fields))
+    if tag == ATOMIC_BATCH_TAG:
+        return 1 + sum(len(part) + 1 for _, part in list_parts(tag, fields))
+    return _find_end(tag, fields, 0)
 
 
 def list_parts(tag: int, fields: bytes) -> list[tuple[int, bytes]]:
@@ -24,11 +65,7 @@ def list_parts(tag: int, fields: bytes) -> list[tuple[int, bytes]]:
         end = 1
         for _ in range(fields[0]):
             tag, start = fields[end], end + 1
-            if tag in _FIXED_FIELD_BYTES:
-                end = start + _FIXED_FIELD_BYTES[tag]
-            else:
-                count_offset, item_bytes = _COUNTED_FIELD_BYTES[tag]
-                end = start + count_offset + 1 + item_bytes * fields[start + count_offset]
+            end = _find_end(tag, fields, start)
             parts.append((tag, fields[start:end]))
     else:
         parts.append((tag, fields))

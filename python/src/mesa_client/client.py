@@ -14,6 +14,7 @@ from .addresses import encode_address, parse_wallet
 from .catalog import verify_catalog
 from .chain_selection import SelectedChain
 from .checks import RunningBalance, check_response
+from .concurrency import SharedRead
 from .connection import Connection, Socket
 from .cursors import check_cursor_block, check_cursor_chain
 from .errors import ArchiveRequiredError, InvalidProofError, MesaError, RpcError
@@ -21,13 +22,14 @@ from .failover import Attempt, ClientOptions, Endpoints, split_addresses
 from .keys import SigningKey
 from .models import Commitment, Page, Response, TransactionRecord
 from .proofs import (
+    Header,
     get_state_wallet_count,
     verify_owner_proof,
     verify_signing_wallet,
     verify_trade_sequence_proof,
     verify_wallet_proof,
 )
-from .record_checks import read_instruction, require, require_equal
+from .record_checks import FIRST_PAYMENT_HOLD_ID, read_instruction, require, require_equal
 from .submission import Outcome
 from .subscription import Subscription
 from .subscription_sockets import SocketPool
@@ -51,6 +53,9 @@ _SET_POLL_SECONDS = 30
 """A client that signs asks for new validator sets this often, because a set can change the minimum fee."""
 _HISTORY_UNAVAILABLE_CODE = 2005
 _PAGE_ITEMS = 1000
+_DEADLINE_RULES_VERSION = 7
+_HEADER_SECONDS = 60
+"""How long a proven header stands for the chain's clock and its rules version."""
 _FEE_ASSET = 0
 _connected_endpoints: weakref.WeakSet[Endpoints] = weakref.WeakSet()
 
@@ -105,6 +110,8 @@ class Client:
         self._slot_failure: tuple[float, MesaError] | None = None
         self._predecessor: Self | None = None
         self._predecessor_lock = asyncio.Lock()
+        self._block_time = SharedRead(self._prove_block_time)
+        self._deadline_version = SharedRead(lambda: self.get_verified_rules_version(_DEADLINE_RULES_VERSION))
         _connected_endpoints.add(endpoints)
 
     @classmethod
@@ -431,6 +438,7 @@ class Client:
 
     async def find_outcome(self, transaction: SignedTransaction) -> Response[Outcome | None]:
         """Returns the finalized outcome, or `None` if `transaction` can still apply. It needs a quorum."""
+        transaction.check_slot_expiry()
         key = {
             "id": transaction.id,
             "wallet": transaction.wallet,
@@ -481,22 +489,57 @@ class Client:
         params = _add_options({"from": from_account, "holdId": hold_id}, options)
         return await self.call_method("getHold", params, Response[models.HoldState])
 
-    async def build_capture(self, hold: models.Hold, amount: int) -> instructions.Instruction:
+    async def _prove_placement(self, from_account: int, hold_id: int) -> tuple[bytes, models.Receipt]:
+        """Returns the transaction that is reported to have placed a hold, and its proven receipt."""
+        if hold_id < FIRST_PAYMENT_HOLD_ID:
+            payer = await self.get_balances([from_account], commitment="confirmed")
+            if not (account := payer.value[0]):
+                raise LookupError(f"account {from_account} does not exist")
+            transaction, proven = await self._prove_nonce_on_any_chain(
+                account.wallet, hold_id, payer.context.slot
+            )
+            return transaction.encoding, proven.value
+        state = (await self.get_hold(from_account, hold_id, commitment="confirmed")).value
+        if record := state.placement:
+            transaction_id = SignedTransaction.decode(self.genesis.chain_id, record.transaction).id
+            proven = await self.get_verified_receipt(
+                transaction_id, commitment="confirmed", min_context_slot=record.slot
+            )
+            return record.transaction, proven.value
+        if (
+            state.hold
+            and self.endpoints.options.old_archives
+            and (predecessor := await self.connect_predecessor())
+        ):
+            return await predecessor._prove_placement(from_account, hold_id)
+        raise LookupError(f"the node has no transaction that placed hold {hold_id} of account {from_account}")
+
+    async def build_capture(
+        self, hold: models.Hold | models.HoldPlaced | models.TimedHoldPlaced, amount: int
+    ) -> instructions.Instruction:
         """Builds the capture of `amount`, with the proven reference of the transaction that placed `hold`."""
-        payer = await self.get_balances([hold.from_account], commitment="confirmed")
-        if not (account := payer.value[0]):
-            raise LookupError(f"account {hold.from_account} does not exist")
-        transaction, proven = await self._prove_nonce_on_any_chain(
-            account.wallet, hold.hold_id, payer.context.slot
-        )
+        encoding, receipt = await self._prove_placement(hold.from_account, hold.hold_id)
         fields = hold.from_account, hold.to_account, hold.hold_id
         # The wallet of `from_account` is unproven, so this may be another wallet's transaction.
-        placements = (event for event in proven.value.events if isinstance(event, models.HoldPlaced))
+        placements = (
+            event for event in receipt.events if isinstance(event, models.HoldPlaced | models.TimedHoldPlaced)
+        )
         if not any((event.from_account, event.to_account, event.hold_id) == fields for event in placements):
             raise LookupError(f"account {hold.from_account} has placed no hold {hold.hold_id}")
-        if reference := read_instruction(transaction.encoding)[2]:
+        if reference := read_instruction(encoding)[2]:
             return instructions.capture_hold_with_reference(*fields, amount, reference)
         return instructions.capture_hold(*fields, amount)
+
+    async def build_hold_extension(
+        self, hold: models.Hold, added_amount: int = 0, lifetime: float | None = None
+    ) -> instructions.Instruction:
+        """Adds to `hold`, and keeps it for at least `lifetime` seconds, in the unit of its own expiry."""
+        fields = hold.from_account, hold.to_account, hold.hold_id, added_amount
+        if lifetime is None:
+            return instructions.extend_hold(*fields)
+        if hold.deadline_ms is None:
+            return instructions.extend_hold(*fields, await self.estimate_slot_after(lifetime))
+        return instructions.extend_timed_hold(*fields, await self.estimate_deadline_after(lifetime))
 
     def iter_fills(
         self, wallet: int | str, **options: Unpack[ReadOptions]
@@ -706,15 +749,12 @@ class Client:
         return (await self._prove_nonce(self.parse_wallet(wallet), nonce, options))[1]
 
     async def _prove_nonce_on_any_chain(
-        self, wallet: int, nonce: int, min_slot: int = 0, *, retries_history: bool = True
+        self, wallet: int, nonce: int, min_slot: int = 0
     ) -> tuple[SignedTransaction, Response[models.Receipt]]:
         """Proves the transaction that consumed `nonce`, as far as the old archives reach."""
         try:
             return await self._prove_nonce(
-                wallet,
-                nonce,
-                {"commitment": "confirmed", "min_context_slot": min_slot},
-                retries_history=retries_history,
+                wallet, nonce, {"commitment": "confirmed", "min_context_slot": min_slot}
             )
         except RpcError as error:
             is_before_genesis = error.name == "history_unavailable" and error.is_permanent
@@ -722,13 +762,11 @@ class Client:
                 raise
             if not (predecessor := await self.connect_predecessor()):
                 raise
-        return await predecessor._prove_nonce_on_any_chain(wallet, nonce, retries_history=retries_history)
+        return await predecessor._prove_nonce_on_any_chain(wallet, nonce)
 
     async def _prove_nonce(
-        self, wallet: int, nonce: int, options: ReadOptions, *, retries_history: bool = True
+        self, wallet: int, nonce: int, options: ReadOptions
     ) -> tuple[SignedTransaction, Response[models.Receipt]]:
-        """Without `retries_history`, it does not wait for a node that reports `history_unavailable`."""
-
         async def read_receipt(
             connection: Connection, params: Mapping[str, Any]
         ) -> tuple[SignedTransaction, Response[models.Receipt]]:
@@ -740,8 +778,6 @@ class Client:
             return found, await self.verifier.read_receipt(connection, {"id": found.id, **read_options})
 
         params = _add_options({"wallet": wallet, "nonce": nonce}, options)
-        if not retries_history:
-            return await self.endpoints.retry_history_attempt(self._build_attempt(params, read_receipt))
         return await self._retry_verified_read(params, read_receipt)
 
     async def estimate_slot_after(self, seconds: float) -> int:
@@ -760,6 +796,28 @@ class Client:
                     raise
                 self._slot_reading = (time.monotonic(), slot)
         return self._extrapolate_slot(seconds)
+
+    async def _prove_header(self, transaction_id: str | None = None) -> Header:
+        """Proves the header of a transaction's block, or of a node's latest confirmed block."""
+        params = _add_options(
+            {"id": transaction_id} if transaction_id else {"account": 0}, {"commitment": "confirmed"}
+        )
+        return await self._retry_verified_read(params, self.verifier.read_header)
+
+    async def _prove_block_time(self) -> tuple[int, float]:
+        """Returns a block time, and the monotonic time of its proof."""
+        return (await self._prove_header()).timestamp_ms, time.monotonic()
+
+    async def estimate_deadline_after(self, seconds: float) -> int:
+        """Returns the time in ms that is `seconds` after the later of the local and the block time."""
+        block_time_ms, read_time = await self._block_time.get_value(_HEADER_SECONDS)
+        return int(1000 * (max(time.time(), block_time_ms / 1000 + time.monotonic() - read_time) + seconds))
+
+    async def estimate_expiry_after(self, seconds: float) -> instructions.Expiry:
+        """Returns the expiry of a hold, an order or a scheduled cancel: a block time from rules version 7."""
+        is_timed = await self._deadline_version.get_value(_HEADER_SECONDS) >= _DEADLINE_RULES_VERSION
+        estimate = self.estimate_deadline_after if is_timed else self.estimate_slot_after
+        return instructions.Expiry(await estimate(seconds), is_timed)
 
     def _extrapolate_slot(self, seconds: float) -> int:
         read_time, slot = self._slot_reading

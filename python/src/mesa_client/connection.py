@@ -52,6 +52,11 @@ class Termination(msgspec.Struct):
     subscription: int | None = None
 
 
+class Attestation(msgspec.Struct):
+    validator: int
+    signature: str
+
+
 class Message(msgspec.Struct):
     """A response or a notification, whose content is decoded later."""
 
@@ -60,6 +65,7 @@ class Message(msgspec.Struct):
     result: msgspec.Raw = msgspec.Raw()
     method: str | None = None
     params: msgspec.Raw = msgspec.Raw()
+    attestation: Attestation | None = None
 
     def decode_result(self, result_type: type[T]) -> T:
         if self.error is not None:
@@ -195,11 +201,14 @@ class Socket:
             raise
         return socket
 
-    async def send_request(self, request_id: int, method: str, params: Mapping[str, Any]) -> None:
+    async def send_request(
+        self, request_id: int, method: str, params: Mapping[str, Any], challenge: str | None = None
+    ) -> None:
         """Sends a request without the parameters that are `None`."""
         present = {name: value for name, value in params.items() if value is not None}
         request = msgspec.json.encode(
             {"jsonrpc": "2.0", "id": request_id, "method": method, "params": present}
+            | ({"challenge": challenge} if challenge else {})
         )
         # The server would close the connection, which other calls share.
         if len(request) > _MAX_REQUEST_BYTES:
@@ -298,8 +307,18 @@ class Connection:
         transport = functools.partial(self._exchange_messages, extra_timeout=extra_timeout)
         return await self._socket.authenticator.call_method(transport, method, params, result_type)
 
+    async def call_with_challenge(self, method: str, params: Mapping[str, Any], challenge: str) -> Message:
+        """Returns the undecoded response, which a validator signs together with `challenge`."""
+        transport = functools.partial(self._exchange_messages, extra_timeout=0, challenge=challenge)
+        return await self._socket.authenticator.call_method(transport, method, params, Message)
+
     async def _exchange_messages(
-        self, method: str, params: Mapping[str, Any], result_type: type[T], extra_timeout: float
+        self,
+        method: str,
+        params: Mapping[str, Any],
+        result_type: type[T],
+        extra_timeout: float,
+        challenge: str | None = None,
     ) -> T:
         request_id = next(self._request_ids)
         response: asyncio.Future[Message | None] = asyncio.get_running_loop().create_future()
@@ -308,7 +327,7 @@ class Connection:
             with convert_transport_errors(self._socket.address):
                 async with self._socket.websocket.limit_wait(self._timeout + extra_timeout):
                     if self.is_open:
-                        await self._socket.send_request(request_id, method, params)
+                        await self._socket.send_request(request_id, method, params, challenge)
                     message = await response if self.is_open else None
             if message is None:
                 raise TransportError(self._failure)
@@ -319,7 +338,8 @@ class Connection:
             del self._calls[request_id]
         if message.error is not None and message.error.data.name in _STALE_ERROR_NAMES:
             self.retire()
-        return message.decode_result(result_type)
+        is_signed_result = result_type is Message and message.error is None
+        return cast(T, message) if is_signed_result else message.decode_result(result_type)
 
     def close_when_idle(self) -> None:
         """Closes the connection once no call has used it for the interval between probes."""

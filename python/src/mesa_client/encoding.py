@@ -1,5 +1,6 @@
 """Little-endian encodings of the specification, with range errors that name the field."""
 
+import re
 from collections.abc import Sequence
 
 
@@ -33,3 +34,10 @@ def decode_hex(name: str, text: str, byte_count: int) -> bytes:
     if len(value) != byte_count:
         raise ValueError(f"{name} has {len(value)} bytes, expected {byte_count}")
     return value
+
+
+def encode_reason(reason: str) -> bytes:
+    """Encodes the code of a rejection or a return, such as `AC04`."""
+    if not re.fullmatch("[A-Z0-9]{4}", reason):
+        raise ValueError(f"reason is {reason!r}, expected 4 characters of A-Z and 0-9")
+    return reason.encode()

@@ -120,3 +120,54 @@ class OutcomeUnknownError(MesaError):
         super().__init__(f"the outcome of transaction {open_id} is unknown; last status: {last_status}")
         self.transactions = transactions
         self.last_status = last_status
+
+
+class UnconfirmedError(MesaError):
+    """An answer has no proof, and too few validators confirm it."""
+
+
+class PaymentUnresolvedError(MesaError):
+    """A payment id has no outcome, and may still apply. Repeat the call, or cancel the id."""
+
+    def __init__(self, payment_id: str, last_status: str) -> None:
+        super().__init__(
+            f"payment id {payment_id} has no outcome, so repeat the call; last status: {last_status}"
+        )
+        self.payment_id, self.last_status = payment_id, last_status
+
+
+class PaymentConflictError(MesaError):
+    """The payment id has a record with other terms."""
+
+    def __init__(self, payment_id: str) -> None:
+        super().__init__(f"payment id {payment_id} has been used with other terms")
+        self.payment_id = payment_id
+
+
+class PaymentIdsUnsupportedError(MesaError):
+    """The chain has no payment ids. Nothing was sent."""
+
+    def __init__(self, rules_version: int) -> None:
+        super().__init__(
+            f"the chain has rules version {rules_version}, expected 7 or later for payment ids; its "
+            "operators activate that with `mesa admin approve-rules 7` (docs/upgrading-payers.md)"
+        )
+        self.rules_version = rules_version
+
+
+class MigrationRequiredError(MesaError):
+    """An earlier release may have paid ids that the wallet's log lacks. Nothing was sent."""
+
+    def __init__(self, wallet: int) -> None:
+        super().__init__(
+            f"wallet {wallet} was used before rules version 7; import its queue stores and payout journals "
+            "with `mesa migrate`, and then run `mesa migrate --finish` (docs/upgrading-payers.md)"
+        )
+
+
+class ReservationFailedError(MesaError):
+    """The wallet's payment log could not be opened or grown."""
+
+    def __init__(self, code: str) -> None:
+        super().__init__(f"the reservation of the payment log failed with {code}")
+        self.code = code

@@ -456,37 +456,6 @@ class Endpoints:
                 return answer
             raise
 
-    async def retry_history_attempt(self, attempt: Attempt[T]) -> T:
-        """Like `retry_verified_attempt`, but raises `history_unavailable` once each node that answers has.
-
-        No error has a proof, so none outranks another. A node that answers with any other error is retried
-        for `retry_timeout`, and then counts as one that does not answer.
-        """
-        deadline, errors = time.monotonic() + self.options.retry_timeout, list[MesaError]()
-
-        async def ask_node(index: int) -> T:
-            try:
-                return await attempt(index)
-            except (MesaError, LookupError, ValueError) as error:
-                errors.append(error if isinstance(error, MesaError) else InvalidResponseError(str(error)))
-                # The race continues after a retryable error, so it asks each node even after a denial.
-                raise InvalidResponseError from error
-
-        while True:
-            errors.clear()
-            with contextlib.suppress(InvalidResponseError):
-                return (await self.race_attempts(ask_node, self.active_index))[1]
-            gaps = [
-                item for item in errors if isinstance(item, RpcError) and item.name == "history_unavailable"
-            ]
-            if gaps:
-                is_final = all(error in gaps or isinstance(error, TransportError) for error in errors)
-            else:
-                is_final = all(not error.is_retryable or error.is_permanent for error in errors)
-            if is_final or time.monotonic() >= deadline:
-                raise max(gaps or errors, key=_rank_error)
-            await self.wait_for_retry(deadline)
-
     async def retry_until_complete(self, attempt: Attempt[T], is_complete: Callable[[T], bool]) -> T:
         """Like `retry_verified_attempt` for a result that can lack a part whose absence has no proof.
 

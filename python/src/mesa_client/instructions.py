@@ -1,17 +1,18 @@
 """One function per instruction of the specification. Amounts are minor units; keys are hexadecimal."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from enum import IntEnum
 from typing import Literal
 
-from .encoding import decode_hex, encode_choice, encode_integer, encode_list
+from .encoding import decode_hex, encode_choice, encode_integer, encode_list, encode_reason
 from .models import Side
 
 MAX_REFERENCE_BYTES = 64
 MAX_PAYMENTS = 255
 MAX_TRANSACTION_BYTES = 8192
 _EMPTY_BATCH_BYTES, _COSIGNER_BYTES = 149, 100
+_EXTENSION_BYTES, _ID_BYTES = 48, 20
 
 
 class ResourceKind(IntEnum):
@@ -24,10 +25,11 @@ class ResourceKind(IntEnum):
 
 
 Resource = tuple[ResourceKind, int]
-PLACE_HOLD_TAG, EXTEND_HOLD_TAG = 15, 34
-HOLD_FEE_TAGS = (PLACE_HOLD_TAG, EXTEND_HOLD_TAG)
+TRANSFER_TAG, PLACE_HOLD_TAG, EXTEND_HOLD_TAG = 1, 15, 34
+HOLD_FEE_TAGS = (PLACE_HOLD_TAG, EXTEND_HOLD_TAG, 37, 38, 41)
+RESERVE_LOG_TAG, RELEASE_LOG_TAG, CANCEL_PAYMENTS_TAG, IMPORT_PAYMENTS_TAG = 45, 46, 47, 48
 TRANSFER_BATCH_TAG, ATOMIC_BATCH_TAG = 32, 33
-_ATOMIC_TAGS = (1, 9, 10, 11, 12, 13, 14, 27, 28)
+_ATOMIC_TAGS = (1, 9, 10, 11, 12, 13, 14, 27, 28, 39, 40)
 GRANT_TRADE_KEY_TAG, REVOKE_TRADE_KEY_TAG, FREEZE_WALLET_TAG = 29, 30, 31
 KEY_CHANGE_TAGS = (18, 19, GRANT_TRADE_KEY_TAG, REVOKE_TRADE_KEY_TAG)
 _HOLDS = (ResourceKind.HOLDS, 0)
@@ -43,6 +45,8 @@ class Instruction:
     reads: Sequence[Resource] = ()
     deadline_slot: int = field(default=0, compare=False)
     """The slot at which its order or hold expires, or its scheduled cancel is due. 0 means none."""
+    deadline_ms: int = field(default=0, compare=False)
+    """The same for an instruction that names a block time."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -141,10 +145,11 @@ def settle(legs: Sequence[Leg], reference: str = "") -> Instruction:
 
 def transfer_batch(from_account: int, payments: Iterable[Payment]) -> Instruction:
     """Makes up to 255 payments. Each applies or fails alone, as `Receipt.list_payment_codes` shows."""
-    return _build_transfer_batch(from_account, [payment.encode() for payment in payments])
+    return join_payments(from_account, [payment.encode() for payment in payments])
 
 
-def _build_transfer_batch(from_account: int, payments: Sequence[bytes]) -> Instruction:
+def join_payments(from_account: int, payments: Sequence[bytes]) -> Instruction:
+    """Like `transfer_batch` for encoded payments."""
     fields = _encode_ids(from_account=from_account) + encode_list("payments", payments, MAX_PAYMENTS)
     return Instruction(bytes([TRANSFER_BATCH_TAG]) + fields, _list_accounts(from_account))
 
@@ -153,15 +158,23 @@ def split_payments(
     from_account: int, payments: Iterable[Payment], cosigner_count: int = 0
 ) -> list[Instruction]:
     """Returns the fewest `transfer_batch`es that each fit in a transaction. A sponsor is a cosigner."""
+    batches = pack_payments(map(Payment.encode, payments), cosigner_count, has_ids=False)
+    return [join_payments(from_account, batch) for batch in batches]
+
+
+def pack_payments(payments: Iterable[bytes], cosigner_count: int, *, has_ids: bool) -> list[list[bytes]]:
+    """Divides encoded payments into batches. With ids, each batch also has a temporary sequence."""
     batches: list[list[bytes]] = []
+    max_bytes = MAX_TRANSACTION_BYTES - _EMPTY_BATCH_BYTES - _COSIGNER_BYTES * cosigner_count
     free_bytes = 0
-    for encoding in map(Payment.encode, payments):
-        if len(encoding) > free_bytes or len(batches[-1]) == MAX_PAYMENTS:
+    for encoding in payments:
+        length = len(encoding) + _ID_BYTES * has_ids
+        if length > free_bytes or len(batches[-1]) == MAX_PAYMENTS:
             batches.append([])
-            free_bytes = MAX_TRANSACTION_BYTES - _EMPTY_BATCH_BYTES - _COSIGNER_BYTES * cosigner_count
+            free_bytes = max_bytes - _EXTENSION_BYTES * has_ids
         batches[-1].append(encoding)
-        free_bytes -= len(encoding)
-    return [_build_transfer_batch(from_account, batch) for batch in batches]
+        free_bytes -= length
+    return batches
 
 
 def count_payments(instruction: Instruction) -> int:
@@ -179,12 +192,13 @@ def atomic_batch(parts: Sequence[Instruction]) -> Instruction:
             )
     fields = encode_list("parts", [part.encoding for part in parts], 32)
     writes = [item for part in parts for item in part.writes]
-    return Instruction(bytes([ATOMIC_BATCH_TAG]) + fields, writes, deadline_slot=find_deadline_slot(parts))
+    return Instruction(bytes([ATOMIC_BATCH_TAG]) + fields, writes, (), *find_deadlines(parts))
 
 
-def find_deadline_slot(parts: Iterable[Instruction]) -> int:
-    """Returns the earliest `deadline_slot` of `parts`, or 0 if none has one."""
-    return min((part.deadline_slot for part in parts if part.deadline_slot), default=0)
+def find_deadlines(parts: Collection[Instruction]) -> tuple[int, int]:
+    """Returns the earliest `deadline_slot` and `deadline_ms` of `parts`, each 0 if none has one."""
+    slots, times = (part.deadline_slot for part in parts), (part.deadline_ms for part in parts)
+    return min(filter(None, slots), default=0), min(filter(None, times), default=0)
 
 
 def mint(asset: int, account: int, amount: int) -> Instruction:
@@ -336,7 +350,10 @@ def schedule_cancel(market: int, cancel_at_slot: int) -> Instruction:
 def place_hold(
     from_account: int, to_account: int, amount: int, expiry_slot: int, reference: str = ""
 ) -> Instruction:
-    """Reserves funds. The hold's id is the transaction's nonce."""
+    """Reserves funds until a slot, which an outage delays, so prefer `build_hold`.
+
+    Without a payment id, the hold's id is the transaction's nonce.
+    """
     fields = Leg(from_account, to_account, amount).encode() + _encode_values(expiry_slot=expiry_slot)
     writes = [_HOLDS, *_list_accounts(from_account)]
     encoding = bytes([PLACE_HOLD_TAG]) + fields + _encode_reference(reference)
@@ -418,3 +435,139 @@ def grant_trade_key(key: str) -> Instruction:
 def revoke_trade_key(key: str) -> Instruction:
     """Removes the trade key if it is `key`. `Wallet.revoke_trade_key` also selects the nonce."""
     return Instruction(bytes([REVOKE_TRADE_KEY_TAG]) + decode_hex("key", key, 32), [_REGISTRY])
+
+
+def _convert_to_timed(tag: int, instruction: Instruction) -> Instruction:
+    """The instruction with `tag` has the same fields, with a deadline for the slot."""
+    encoding = bytes([tag]) + instruction.encoding[1:]
+    return replace(instruction, encoding=encoding, deadline_slot=0, deadline_ms=instruction.deadline_slot)
+
+
+def place_timed_hold(
+    from_account: int, to_account: int, amount: int, deadline_ms: int, reference: str = ""
+) -> Instruction:
+    """Like `place_hold`, until a block time. It needs rules version 7, as do all instructions below."""
+    return _convert_to_timed(37, place_hold(from_account, to_account, amount, deadline_ms, reference))
+
+
+def extend_timed_hold(
+    from_account: int, to_account: int, hold_id: int, added_amount: int = 0, deadline_ms: int = 0
+) -> Instruction:
+    """Like `extend_hold` for a timed hold."""
+    return _convert_to_timed(38, extend_hold(from_account, to_account, hold_id, added_amount, deadline_ms))
+
+
+def place_timed_order(
+    market: int,
+    quote: Quote,
+    deadline_ms: int,
+    time_in_force: Literal["gtc", "post_only"] = "gtc",
+    self_trade: Literal["cancel_resting", "cancel_taking"] = "cancel_resting",
+) -> Instruction:
+    """Like `place_expiring_order`, until a block time."""
+    return _convert_to_timed(39, place_expiring_order(market, quote, deadline_ms, time_in_force, self_trade))
+
+
+def schedule_timed_cancel(market: int, deadline_ms: int) -> Instruction:
+    """Like `schedule_cancel`, at a block time."""
+    return _convert_to_timed(40, schedule_cancel(market, deadline_ms))
+
+
+def request_acceptance(
+    from_account: int, to_account: int, amount: int, deadline_ms: int, reference: str = ""
+) -> Instruction:
+    """Places a timed hold that the payee accepts or rejects as a whole. It needs a payment id."""
+    return _convert_to_timed(41, place_hold(from_account, to_account, amount, deadline_ms, reference))
+
+
+def accept_hold(
+    from_account: int, to_account: int, hold_id: int, terms_hash: str, reference: str | bytes = ""
+) -> Instruction:
+    """Takes the whole of a hold that `request_acceptance` has placed. The recipient must sign."""
+    fields = void_hold(from_account, to_account, hold_id).encoding[1:] + decode_hex(
+        "terms_hash", terms_hash, 20
+    )
+    writes = [_HOLDS, *_list_accounts(from_account, to_account)]
+    return Instruction(bytes([42]) + fields + _encode_reference(reference), writes)
+
+
+def reject_hold(
+    from_account: int, to_account: int, hold_id: int, terms_hash: str, reason: str
+) -> Instruction:
+    """Releases a hold that `request_acceptance` has placed. The recipient must sign."""
+    void = void_hold(from_account, to_account, hold_id)
+    fields = void.encoding[1:] + decode_hex("terms_hash", terms_hash, 20) + encode_reason(reason)
+    return replace(void, encoding=bytes([43]) + fields)
+
+
+def set_acceptance(requires_acceptance: bool) -> Instruction:
+    """Makes each payment to the sender need its acceptance, or ends that."""
+    return Instruction(bytes([44, requires_acceptance]), [_REGISTRY])
+
+
+def release_payment_log(account: int, page_count: int, max_step: int = 255) -> Instruction:
+    """Shrinks the sender's payment log towards `page_count` pages of 16 records, and refunds the deposit."""
+    fields = _encode_ids(account=account, page_count=page_count) + encode_integer("max_step", max_step, 1)
+    return Instruction(bytes([RELEASE_LOG_TAG]) + fields, [_REGISTRY, *_list_accounts(account)])
+
+
+def reserve_payment_log(account: int, page_count: int, max_step: int, max_deposit: int) -> Instruction:
+    """Grows the sender's payment log by up to `max_step` pages. `Wallet.submit_payment` does it as needed."""
+    release = release_payment_log(account, page_count, max_step)
+    fields = release.encoding[1:] + _encode_values(max_deposit=max_deposit)
+    return replace(release, encoding=bytes([RESERVE_LOG_TAG]) + fields)
+
+
+def cancel_payments() -> Instruction:
+    """Makes the transaction's payment ids unpayable. `Wallet.cancel_payment` sends it."""
+    return Instruction(bytes([CANCEL_PAYMENTS_TAG]))
+
+
+def import_payments(terms_hashes: Sequence[str]) -> Instruction:
+    """Records the transaction's payment ids as applied, and moves no funds."""
+    hashes = [decode_hex("terms_hash", item, 20) for item in terms_hashes]
+    return Instruction(bytes([IMPORT_PAYMENTS_TAG]) + encode_list("terms_hashes", hashes, 255))
+
+
+def set_registrar(wallet: int, is_registrar: bool) -> Instruction:
+    """Lets `wallet` open wallets and accounts while that is restricted. The operator must sign."""
+    fields = _encode_ids(wallet=wallet) + bytes([is_registrar])
+    return Instruction(bytes([50]) + fields, [_REGISTRY, (ResourceKind.WALLET, wallet)])
+
+
+def restrict_opening(is_opening_restricted: bool) -> Instruction:
+    """Lets only the operator and the registrars open wallets and accounts. The operator must sign."""
+    return Instruction(bytes([51, is_opening_restricted]), [_REGISTRY])
+
+
+@dataclass(frozen=True, slots=True)
+class Expiry:
+    """A block time in ms or, below rules version 7, a slot. `Client.estimate_expiry_after` returns one."""
+
+    value: int
+    is_timed: bool
+
+
+def build_hold(
+    from_account: int, to_account: int, amount: int, expiry: Expiry, reference: str = ""
+) -> Instruction:
+    """Builds `place_timed_hold` or `place_hold`, whichever has the unit of `expiry`."""
+    build = place_timed_hold if expiry.is_timed else place_hold
+    return build(from_account, to_account, amount, expiry.value, reference)
+
+
+def build_expiring_order(
+    market: int,
+    quote: Quote,
+    expiry: Expiry,
+    time_in_force: Literal["gtc", "post_only"] = "gtc",
+    self_trade: Literal["cancel_resting", "cancel_taking"] = "cancel_resting",
+) -> Instruction:
+    """Builds `place_timed_order` or `place_expiring_order`, whichever has the unit of `expiry`."""
+    build = place_timed_order if expiry.is_timed else place_expiring_order
+    return build(market, quote, expiry.value, time_in_force, self_trade)
+
+
+def build_scheduled_cancel(market: int, expiry: Expiry) -> Instruction:
+    """Builds `schedule_timed_cancel` or `schedule_cancel`, whichever has the unit of `expiry`."""
+    return (schedule_timed_cancel if expiry.is_timed else schedule_cancel)(market, expiry.value)

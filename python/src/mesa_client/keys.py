@@ -14,6 +14,7 @@ from .encoding import decode_hex
 _KEY_FILE_VERSION = 1
 TRANSACTION_DOMAIN = 0
 VOTE_DOMAIN = 3
+RESPONSE_DOMAIN = 11
 
 
 def build_signed_message(domain: int, digest: bytes) -> bytes:

@@ -1,198 +1,56 @@
-"""The API's JSON objects as typed values. `docs/openrpc.json` has the fields, which are snake_case here.
+# Generated from `docs/openrpc.json` by `python/generate_models.py`. Do not edit.
+"""The API's JSON objects as typed values, whose fields are snake_case here.
 
 Amounts are `int` minor units, hashes and keys are hexadecimal `str`, and base64 fields are `bytes`.
 """
 
-import itertools
-import re
+from __future__ import annotations
+
 from typing import Any, Generic, Literal, TypeVar
 
 from msgspec import Struct, field
 
+from . import model_methods as _methods
+from .model_methods import FIRST_TRADE_NONCE as FIRST_TRADE_NONCE
+from .model_methods import Catalog as Catalog
+from .model_methods import PredecessorTip as PredecessorTip
+from .model_methods import is_trade_nonce as is_trade_nonce
+
 T = TypeVar("T")
-Commitment = Literal["confirmed", "finalized"]
-Side = Literal["buy", "sell"]
 
 
-class _Model(Struct, rename="camel"):
-    pass
-
-
-class _TypedModel(_Model, tag_field="type"):
-    pass
-
-
-class Context(_Model):
-    """The block that a response reflects."""
-
-    slot: int
-    height: int
-    commitment: Commitment
-
-
-class Staleness(_Model):
-    """Why the validator's state may be old: `halted`, `behind` or `stalled`."""
-
-    cause: str
-    age_ms: int | None = None
-
-
-class Response(_Model, Generic[T]):
+class Response(Struct, Generic[T]):
     context: Context
     value: T
     stale: Staleness | None = None
 
 
-class Page(_Model, Generic[T]):
-    items: list[T]
-    next_cursor: str | None
-    previous_chain_id: str | None = None
-    is_restricted: bool | None = None
-    """Whether `findTransactions` searched only the wallets of the access keys. Release 0.4.0 omits it."""
-    complete_after_height: int | None = None
-    """For `getPostings` with a guardian: blocks up to this height may lack a former customer's postings."""
-    new_customers: tuple[int, ...] = ()
-    """For `getPostings` with a guardian: the wallets that have named it in the page's blocks."""
+class UnknownEvent(Struct, tag_field="type", tag="unknown"):
+    """An event of a later rules version. `fields` is its JSON object, and empty in a proven receipt."""
+
+    fields: dict[str, Any] = field(default_factory=dict)
 
 
-class ErrorData(_Model):
-    name: str
-    expected: str | None = None
-    actual: str | None = None
-    retry_after_ms: int | None = None
-    pruned_timestamp_ms: int | None = None
-    is_permanent: bool | None = None
+Commitment = Literal["confirmed", "finalized"]
 
 
-class ErrorObject(_Model):
-    code: int
-    message: str
-    data: ErrorData
-
-    @property
-    def is_retryable(self) -> bool:
-        return 2000 <= self.code < 3000 or self.data.name in ("internal_error", "slow_consumer")
+PostingKind = Literal["fee", "debit", "credit"]
 
 
-class BlsIdentity(Struct):
-    key: str
-    proof_of_possession: str
+Side = Literal["buy", "sell"]
 
 
-class Validator(Struct):
-    stake: int
-    key: str
-    bls: BlsIdentity | None = None
+SignatureScheme = Literal["ed25519", "bls"]
 
 
-class InheritedWallets(Struct):
-    """The wallets that an earlier chain had when it ended. Their addresses stay valid."""
-
-    chain_prefix: str
-    wallet_count: int
-
-
-class StakedKey(Struct):
-    stake: int
-    key: str
+class AccountBalance(Struct):
+    id: int
+    wallet: int
+    asset: int
+    balance: int
 
 
-class RetirementQuorum(Struct):
-    chain_id: str
-    required_stake: int
-    members: list[StakedKey]
-
-
-class PredecessorTip(Struct, frozen=True):
-    """The chain that a successor continues, and its last block."""
-
-    chain_id: str
-    height: int
-    result_hash: str
-
-
-class Predecessor(PredecessorTip, frozen=True):
-    slot: int
-    block_id: str
-    block_time_ms: int
-    inherited_wallets: list[InheritedWallets]
-    retirement_quorums: list[RetirementQuorum]
-    destroyed_keys: list[str]
-
-
-class Genesis(Struct, omit_defaults=True):
-    """The content of `genesis.json`."""
-
-    version: int
-    name: str
-    state_hash: str
-    scheme: Literal["ed25519", "bls"]
-    slot_duration_ms: int
-    window_timeout_ms: int
-    epoch_length_windows: int
-    max_block_bytes: int
-    validators: list[Validator]
-    rules_version: int | None = None
-    predecessor: Predecessor | None = None
-
-    def get_predecessor_tip(self) -> PredecessorTip | None:
-        """Returns the chain that this one continues. Version 1 states it in `name`."""
-        if self.version > 1:
-            tip = self.predecessor
-            return PredecessorTip(tip.chain_id, tip.height, tip.result_hash) if tip else None
-        pattern = ".* after height ([0-9]+) of chain ([0-9a-f]{64}) with result ([0-9a-f]{64})"
-        match = re.match(pattern, self.name, re.DOTALL)
-        return PredecessorTip(match[2], int(match[1]), match[3]) if match else None
-
-    def list_inherited_wallets(self) -> list[InheritedWallets]:
-        """Lists the wallets of every earlier chain, oldest chain first. Version 1 states them in `name`."""
-        if self.version > 1:
-            return self.predecessor.inherited_wallets if self.predecessor else []
-        _, marker, suffix = self.name.rpartition(", with the addresses of ")
-        entries = re.findall("([0-9a-f]{10}):([0-9]+)", suffix.partition(",")[0] if marker else "")
-        return [InheritedWallets(prefix, int(count)) for prefix, count in entries]
-
-
-class GenesisInfo(_Model):
-    chain_id: str
-    genesis: Genesis
-    operator: int
-    treasury: int
-    min_fee: int
-    end: "ChainEnd | None" = None
-    """Present on the archive of a chain that a disaster recovery has ended."""
-
-
-class Condition(_Model):
-    state: str
-    reason: str
-
-
-class NodeStatus(_Model):
-    validator: int
-    version: str
-    readiness: str
-    halt_reason: str | None
-    current_slot: int
-    leader: int
-    auditor: str
-    pending_transaction_count: int
-    executed_transaction_count: int
-    is_archive: bool = False
-    condition: Condition | None = None
-
-
-class Status(_Model):
-    chain_id: str
-    confirmed_slot: int
-    confirmed_height: int
-    finalized_slot: int
-    finalized_height: int
-    node: NodeStatus
-    rules_version: int = 1
-
-
-class Account(_Model):
+class Account(Struct, rename="camel"):
     id: int
     wallet: int
     asset: int
@@ -200,56 +58,27 @@ class Account(_Model):
     held: int
     is_frozen: bool = False
     is_hidden: bool = False
-    """Whether a private node has replaced `balance` and `held` with 0."""
 
 
-class AccountBalance(_Model):
-    """An account's balance at a past height, which is 0 if it was opened later."""
-
-    id: int
-    wallet: int
-    asset: int
-    balance: int
+class AccountListProofInfo(Struct):
+    list: bytes
+    state: bytes
+    block: ResultProof
 
 
-class Policy(_Model):
-    guardians: list[int]
-    threshold: int
-    requires_approval: bool
+class AccountProof(Struct, rename="camel"):
+    account: int
+    record: bytes
+    path: bytes
+    state: bytes
+    block: ResultProof
+    catalog: bytes | None = None
+    owner: OwnerProof | None = None
+    policy: PolicyProof | None = None
+    trade_sequence: bytes | None = None
 
 
-FIRST_TRADE_NONCE = 2**52
-
-
-def is_trade_nonce(nonce: int) -> bool:
-    return nonce // FIRST_TRADE_NONCE == 1
-
-
-class WalletInfo(_Model):
-    id: int
-    key: str
-    trade_key: str | None
-    nonce: int
-    accounts: list[Account]
-    policy: Policy | None = None
-    trade_nonce: int = FIRST_TRADE_NONCE
-    is_trade_key_granted: bool = False
-    """Whether the trade key uses `trade_nonce`. Otherwise it shares `nonce`."""
-    is_hidden: bool = False
-    """Whether a private node withholds the nonces and the policy, which then have their defaults."""
-
-    def get_nonce(self, is_trade: bool) -> int:
-        return self.trade_nonce if is_trade else self.nonce
-
-    def get_account(self, asset: int) -> Account:
-        """Returns the wallet's account in `asset`."""
-        for account in self.accounts:
-            if account.asset == asset:
-                return account
-        raise LookupError(f"wallet {self.id} has no account in asset {asset}")
-
-
-class Asset(_Model):
+class Asset(Struct, rename="camel"):
     id: int
     symbol: str
     decimals: int
@@ -258,61 +87,28 @@ class Asset(_Model):
     is_freezable: bool = False
 
 
-class Market(_Model):
-    id: int
-    base_asset: int
-    quote_asset: int
-    tick_size: int
-    lot_size: int
-    is_cancel_only: bool = False
-
-
-class Catalog(_Model):
-    """The assets and markets of one state, by id."""
-
-    assets: list[Asset]
-    markets: list[Market]
-
-
-class PriceLevel(_Model):
-    price: int
-    quantity: int
-
-
-class Book(_Model):
-    bids: list[PriceLevel]
-    asks: list[PriceLevel]
-
-
-class Order(_Model):
-    client_order_id: int
-    side: Side
-    price: int
-    quantity: int
-    sequence: int
-    expiry_slot: int | None = None
-
-
-class Seat(_Model):
-    base_free: int
-    base_locked: int
-    quote_free: int
-    quote_locked: int
-    cancel_at_slot: int | None
-    orders: list[Order]
-    is_base_frozen: bool = False
-    is_quote_frozen: bool = False
-
-
-class Hold(_Model):
-    from_account: int = field(name="from")
-    to_account: int = field(name="to")
-    hold_id: int
+class BalanceChange(Struct, rename="camel"):
+    account: int
     amount: int
-    expiry_slot: int
+    balance: int
+    is_hidden: bool = False
 
 
-class Block(_Model):
+class BlockOutcomes(Struct, rename="camel"):
+    slot: int
+    height: int
+    sequences: list[int]
+    codes: list[int]
+    entry_indexes: list[int]
+    expired: tuple[int, ...] = ()
+    expired_ids: tuple[str, ...] = ()
+    ids: tuple[str, ...] = ()
+    partial: tuple[int, ...] = ()
+    superseded: tuple[int, ...] = ()
+    superseded_ids: tuple[str, ...] = ()
+
+
+class Block(Struct, rename="camel"):
     id: str
     slot: int
     height: int
@@ -323,53 +119,200 @@ class Block(_Model):
     result_hash: str
 
 
-class RawBlock(_Model):
-    header: bytes
-    payload: bytes
-    receipts: bytes
-    result: bytes
-    confirmation: bytes | None
+class BlsIdentity(Struct):
+    key: str
+    proof_of_possession: str
 
 
-class BalanceChange(_TypedModel):
-    account: int
+class Book(Struct):
+    bids: list[PriceLevel]
+    asks: list[PriceLevel]
+
+
+class ChainEnd(Struct, rename="camel"):
+    successor_chain_id: str
+    successor: Genesis
+    last_confirmed: ResultProof | None = None
+
+
+class Challenge(Struct):
+    aud: str
+    exp: int
+
+
+class Condition(Struct):
+    state: str
+    reason: str
+
+
+class Context(Struct):
+    slot: int
+    height: int
+    commitment: Commitment
+
+
+class DiskStatus(Struct, rename="camel"):
+    size_bytes: int
+    available_bytes: int
+    growth_bytes_per_second: int | None = None
+
+
+class ErrorData(Struct, rename="camel"):
+    name: str
+    actual: str | None = None
+    expected: str | None = None
+    is_permanent: bool | None = None
+    is_restricted: bool | None = None
+    pruned_timestamp_ms: int | None = None
+    retry_after_ms: int | None = None
+
+
+class Genesis(Struct, omit_defaults=True):
+    version: int
+    name: str
+    state_hash: str
+    scheme: SignatureScheme
+    slot_duration_ms: int
+    window_timeout_ms: int
+    epoch_length_windows: int
+    max_block_bytes: int
+    validators: list[Validator]
+    predecessor: Predecessor | None = None
+    rules_version: int | None = None
+    get_predecessor_tip = _methods.get_predecessor_tip
+    list_inherited_wallets = _methods.list_inherited_wallets
+
+
+class GenesisInfo(Struct, rename="camel"):
+    chain_id: str
+    genesis: Genesis
+    operator: int
+    treasury: int
+    min_fee: int
+    end: ChainEnd | None = None
+
+
+class Hold(Struct, rename="camel"):
+    from_account: int = field(name="from")
+    to_account: int = field(name="to")
+    hold_id: int
     amount: int
-    balance: int
-    is_hidden: bool = False
-    """Whether a private node has replaced `balance` with 0."""
+    expiry_slot: int
+    deadline_ms: int | None = None
+    terms_hash: str | None = None
 
 
-class Fee(BalanceChange, tag="fee"):
-    pass
+class HoldState(Struct):
+    hold: Hold | None = None
+    ending: TransactionRecord | None = None
+    placement: TransactionRecord | None = None
 
 
-class Debit(BalanceChange, tag="debit"):
-    pass
+class InheritedWallets(Struct):
+    chain_prefix: str
+    wallet_count: int
 
 
-class Credit(BalanceChange, tag="credit"):
-    pass
+class LevelChange(Struct):
+    side: Side
+    price: int
+    added: int
+    removed: int
 
 
-class WalletOpened(_TypedModel, tag="wallet_opened"):
-    wallet: int
+class LimitsInfo(Struct, rename="camel"):
+    number: int
+    max_wallets: int
+    max_accounts: int
+    max_policies: int
+    max_payment_logs: int
+    max_payment_pages: int
+    max_seats: int
+    is_opening_restricted: bool
+    payment_page_count: int
+    page_price: int | None = None
 
 
-class AccountOpened(_TypedModel, tag="account_opened"):
-    account: int
-    wallet: int
-    asset: int
+class Lockout(Struct, rename="camel"):
+    slot: int
+    confirmation_count: int
 
 
-class AssetCreated(_TypedModel, tag="asset_created"):
-    asset: int
+class Market(Struct, rename="camel"):
+    id: int
+    base_asset: int
+    quote_asset: int
+    tick_size: int
+    lot_size: int
+    is_cancel_only: bool = False
 
 
-class MarketCreated(_TypedModel, tag="market_created"):
+class MarketSeat(Struct, rename="camel"):
     market: int
+    base_free: int
+    base_locked: int
+    quote_free: int
+    quote_locked: int
+    orders: list[Order]
+    cancel_at_ms: int | None = None
+    cancel_at_slot: int | None = None
+    is_base_frozen: bool = False
+    is_quote_frozen: bool = False
 
 
-class OrderChange(_Model):
+class MemberInfo(Struct):
+    id: int
+    stake: int
+    key: str
+    address: str
+    approval: str | None = None
+    bls: BlsIdentity | None = None
+
+
+class NetworkCounters(Struct, rename="camel"):
+    connected_peer_count: int
+    sent_messages: int
+    sent_bytes: int
+    received_messages: int
+    received_bytes: int
+
+
+class NodeStatus(Struct, rename="camel"):
+    validator: int
+    version: str
+    readiness: str
+    current_slot: int
+    leader: int
+    executed_slot: int
+    tower: list[Lockout]
+    auditor: str
+    vetoes: list[VetoInfo]
+    pending_transaction_count: int
+    executed_transaction_count: int
+    cpu_time_us: int
+    resident_memory_bytes: int
+    network: NetworkCounters
+    condition: Condition | None = None
+    disk: DiskStatus | None = None
+    findings: tuple[ValidatorFinding, ...] = ()
+    halt_reason: str | None = None
+    is_archive: bool = False
+    is_gateway: bool = False
+    rules_upgrade: RulesUpgrade | None = None
+    successor_chain_id: str | None = None
+
+
+class Notification(Struct, rename="camel"):
+    subscription: int
+    context: Context
+    previous_height: int
+    update: Update
+    block_id: str | None = None
+    complete_after_height: int | None = None
+    timestamp_ms: int | None = None
+
+
+class OrderChange(Struct, rename="camel"):
     market: int
     wallet: int
     client_order_id: int
@@ -378,328 +321,239 @@ class OrderChange(_Model):
     quantity: int
 
 
-class OrderPlaced(OrderChange, tag="order_placed"):
-    pass
+class Order(Struct, rename="camel"):
+    client_order_id: int
+    side: Side
+    price: int
+    quantity: int
+    sequence: int
+    deadline_ms: int | None = None
+    expiry_slot: int | None = None
 
 
-class OrderCancelled(OrderChange, tag="order_cancelled"):
-    """With `quantity` 0, it reports a quote that `replace_quotes` skipped."""
-
-
-class Fill(_TypedModel, tag="fill"):
-    maker: OrderChange
-    remaining: int
-
-
-class OrderReduced(_TypedModel, tag="order_reduced"):
-    """`order.quantity` counts the removed lots."""
-
-    order: OrderChange
-    remaining: int
-
-
-class OrderExpired(OrderChange, tag="order_expired"):
-    pass
-
-
-class HoldPlaced(Hold, tag="hold_placed"):
-    pass
-
-
-class HoldClosed(_TypedModel, tag="hold_closed"):
-    from_account: int = field(name="from")
-    to_account: int = field(name="to")
-    hold_id: int
-    amount: int
-    reason: str
-
-
-class SetScheduled(_TypedModel, tag="set_scheduled"):
-    number: int
-    start_slot: int
-
-
-class AccountFrozen(_TypedModel, tag="account_frozen"):
-    account: int
-    is_frozen: bool
-
-
-class SeatFrozen(_TypedModel, tag="seat_frozen"):
+class OrderEvent(Struct, rename="camel"):
+    kind: str
     market: int
-    wallet: int
-    asset: int
-    is_frozen: bool
+    client_order_id: int
+    side: Side
+    price: int
+    quantity: int
+    remaining: int
+    transaction_id: str
+    cause: str | None = None
 
 
-class WalletRecovered(_TypedModel, tag="wallet_recovered"):
-    wallet: int
-
-
-class PaymentFailed(_TypedModel, tag="payment_failed"):
-    """A payment of a `transfer_batch` that had no effect."""
-
-    index: int
-    code: str
-
-
-class InstructionStarted(_TypedModel, tag="instruction_started"):
-    """Precedes the events of one instruction of an `atomic_batch`."""
-
-    index: int
-
-
-class HoldChanged(Hold, tag="hold_changed"):
-    """A hold's values after an extension or a partial capture."""
-
-
-class MarketStatusSet(_TypedModel, tag="market_status_set"):
-    market: int
-    is_cancel_only: bool
-
-
-class UnknownEvent(_TypedModel, tag="unknown"):
-    """An event of a later rules version. `fields` is its JSON object, and empty in a proven receipt."""
-
-    fields: dict[str, Any] = field(default_factory=dict)
-
-
-Event = (
-    Fee
-    | Debit
-    | Credit
-    | WalletOpened
-    | AccountOpened
-    | AssetCreated
-    | MarketCreated
-    | OrderPlaced
-    | OrderCancelled
-    | Fill
-    | OrderReduced
-    | OrderExpired
-    | HoldPlaced
-    | HoldClosed
-    | SetScheduled
-    | AccountFrozen
-    | SeatFrozen
-    | WalletRecovered
-    | PaymentFailed
-    | InstructionStarted
-    | HoldChanged
-    | MarketStatusSet
-    | UnknownEvent
-)
-
-
-class Receipt(_Model):
-    """`code` is `applied` or names the failure."""
-
-    id: str
-    code: str
-    index: int
-    events: list[Event]
-
-    def list_payment_codes(self, payment_count: int) -> list[str]:
-        """Returns the results of a `transfer_batch` that has `payment_count` payments. Only `applied` paid.
-
-        Raises `ValueError` if a payment failed, and a private node or an event of a later rules version hides
-        a result.
-        """
-        codes = {event.index: event.code for event in self.events if isinstance(event, PaymentFailed)}
-        # The `index` of an applied batch is 0 unless a payment failed.
-        if self.code == "applied" and self.index:
-            known_events = itertools.takewhile(lambda event: not isinstance(event, UnknownEvent), self.events)
-            payments = [event for event in known_events if isinstance(event, Debit | PaymentFailed)]
-            shown_count = len(payments)
-            # An index that differs from the failure's position shows an omitted payment.
-            has_gap = any(
-                isinstance(event, PaymentFailed) and event.index != position
-                for position, event in enumerate(payments)
-            )
-            # The others' payments are omitted only for a reader that sees neither of these accounts.
-            is_unrestricted = any(
-                isinstance(event, Fee | Debit) and not event.is_hidden for event in self.events
-            )
-            if not (is_unrestricted or (codes and not has_gap and shown_count == payment_count)):
-                shown_count = 0
-            if hidden_indexes := set(range(shown_count, payment_count)) - codes.keys():
-                raise ValueError(
-                    f"a private node or an unknown event hides the result of payment {min(hidden_indexes)} "
-                    f"of transaction {self.id}; present the payer's key, or upgrade the client"
-                )
-        return [codes.get(index, self.code) for index in range(payment_count)]
-
-    def list_skipped_quotes(self) -> list[OrderCancelled]:
-        """Returns the quotes of an applied `replace_quotes` that do not rest."""
-        return [event for event in self.events if isinstance(event, OrderCancelled) and not event.quantity]
-
-
-class TransactionRecord(_Model):
-    slot: int
-    height: int
-    timestamp_ms: int
-    entry_index: int
-    commitment: Commitment
-    wallet: int | None
-    nonce: int | None
-    reference: str
-    transaction: bytes
-    receipt: Receipt
-    sponsor: int | None = None
-    credit_references: tuple[str, ...] = ()
-
-
-class HoldState(_Model):
-    """The hold while it is live, or else the record that closed it."""
-
-    hold: Hold | None
-    ending: TransactionRecord | None
-
-
-class Executed(TransactionRecord, tag_field="status", tag="executed"):
-    """The transaction consumed its nonce. `receipt.code` tells whether it applied."""
-
-
-class Superseded(_Model, tag_field="status", tag="superseded"):
-    """Another transaction consumed the nonce. This one had no effect. As an outcome, it is proven."""
-
-
-class Expired(_Model, tag_field="status", tag="expired"):
-    """The expiry slot passed. That the transaction did not execute before is unverified."""
-
-
-class Refused(_Model, tag_field="status", tag="refused"):
-    """The validator did not admit the transaction."""
-
-    error: ErrorObject
-
-
-class Pending(_Model, tag_field="status", tag="pending"):
-    missing_nonce: int | None
-
-
-class Unknown(_Model, tag_field="status", tag="unknown"):
-    pass
-
-
-TransactionStatus = Executed | Superseded | Expired | Refused | Pending | Unknown
-
-
-class ResultProof(_Model):
-    header: bytes
-    results: bytes
-    confirmation: bytes | None
-    """`None` if `results` ends with the last block of an ended chain."""
-
-
-class ChainEnd(_Model):
-    successor_chain_id: str
-    successor: Genesis
-    last_confirmed: ResultProof | None
-
-
-class OwnerProof(_Model):
+class OwnerProof(Struct):
     record: bytes
     path: bytes
 
 
-class PolicyProof(_Model):
+class PaymentInfo(Struct, rename="camel"):
+    status: str
+    hold_id: int | None = None
+    position: PositionInfo | None = None
+    reason: str | None = None
+    record: PaymentRecordInfo | None = None
+    retry_position: PositionInfo | None = None
+    terms: PaymentTerms | None = None
+    transaction_id: str | None = None
+
+
+class PaymentLogInfo(Struct, rename="camel"):
+    page_count: int
+    deposit: int
+    first: PositionInfo
+    end: PositionInfo
+
+
+class PaymentRecordInfo(Struct, rename="camel"):
+    index: int
+    code: str
+    terms_hash: str
+    height: int
+    timestamp_ms: int
+
+
+class PaymentRecords(Struct, rename="camel"):
+    records: bytes
+    log: PaymentLogInfo
+    chain_value: str | None = None
+
+
+class PaymentTerms(Struct):
+    from_account: int = field(name="from")
+    to_account: int = field(name="to")
+    amount: int
+    reference: str
+
+
+class Policy(Struct, rename="camel"):
+    guardians: list[int]
+    threshold: int
+    requires_approval: bool
+
+
+class PolicyProof(Struct, rename="camel"):
     record: bytes
     path: bytes
     policy_count: int
     markets_root: str
 
 
-class AccountProof(_Model):
+class PositionInfo(Struct, frozen=True, rename="camel"):
+    index: int
+    chain_value: str
+
+
+class Posting(Struct, rename="camel"):
+    height: int
+    entry_index: int
+    event_index: int
+    timestamp_ms: int
+    transaction_id: str
+    type: PostingKind
+    wallet: int
     account: int
-    record: bytes
-    path: bytes
-    state: bytes
-    block: ResultProof
-    owner: OwnerProof | None = None
-    catalog: bytes | None = None
-    policy: PolicyProof | None = None
-    trade_sequence: bytes | None = None
+    asset: int
+    amount: int
+    balance: int
+    reference: str
+    counterparty: int | None = None
+    payment_id: str | None = None
 
 
-class StateProof(_Model):
-    """The fields of an `AccountProof` that hold no balance."""
-
-    state: bytes
-    owner: OwnerProof | None = None
-    catalog: bytes | None = None
-    policy: PolicyProof | None = None
-    trade_sequence: bytes | None = None
-
-
-class Challenge(_Model):
-    """The chain id and the expiry time of an access token."""
-
-    aud: str
-    exp: int
+class Predecessor(Struct):
+    chain_id: str
+    height: int
+    slot: int
+    block_id: str
+    result_hash: str
+    block_time_ms: int
+    inherited_wallets: list[InheritedWallets]
+    retirement_quorums: list[RetirementQuorum]
+    destroyed_keys: list[str]
 
 
-class ReceiptProof(_Model):
+class PriceLevel(Struct):
+    price: int
+    quantity: int
+
+
+class RawBlock(Struct):
+    header: bytes
+    payload: bytes
+    receipts: bytes
+    result: bytes
+    confirmation: bytes | None = None
+
+
+class Receipt(Struct):
+    id: str
+    code: str
+    index: int
+    events: list[Event]
+    list_payment_codes = _methods.list_payment_codes
+    list_skipped_quotes = _methods.list_skipped_quotes
+
+
+class ReceiptProof(Struct, rename="camel"):
     entry_index: int
     receipt: bytes
     path: bytes
     block: ResultProof
 
 
-class SlotsTopic(_TypedModel, tag="slots"):
-    pass
+class Refusals(Struct):
+    sequences: list[int]
+    error: ErrorObject
 
 
-class BlocksTopic(_TypedModel, tag="blocks"):
-    pass
+class ResultProof(Struct):
+    header: bytes
+    results: bytes
+    confirmation: bytes | None = None
 
 
-class AccountsTopic(_TypedModel, tag="accounts"):
-    accounts: list[int]
+class RetirementQuorum(Struct):
+    chain_id: str
+    required_stake: int
+    members: list[StakedKey]
 
 
-class BookTopic(_TypedModel, tag="book"):
-    market: int
+class ErrorObject(Struct):
+    code: int
+    message: str
+    data: ErrorData
+    is_retryable = property(_methods.is_retryable)
 
 
-class TradesTopic(_TypedModel, tag="trades"):
-    market: int
+class RulesUpgrade(Struct, rename="camel"):
+    approved_by: list[int]
+    approved_stake_percent: int
+    outdated: list[int]
 
 
-class FillsTopic(_TypedModel, tag="fills"):
-    wallet: int
+class Seat(Struct, rename="camel"):
+    base_free: int
+    base_locked: int
+    quote_free: int
+    quote_locked: int
+    orders: list[Order]
+    cancel_at_ms: int | None = None
+    cancel_at_slot: int | None = None
+    is_base_frozen: bool = False
+    is_quote_frozen: bool = False
 
 
-class OrdersTopic(_TypedModel, tag="orders"):
-    wallet: int
+class SetInfo(Struct, rename="camel"):
+    number: int
+    hash: str
+    start_slot: int
+    min_fee: int
+    members: list[MemberInfo]
 
 
-class PostingsTopic(_TypedModel, tag="postings"):
-    """Every change of a balance, or only those of one guardian's wallets or of one asset."""
-
-    guardian: int | None = None
-    asset: int | None = None
+class SignedHeight(Struct, rename="camel"):
+    block_id: str
+    signature: str
 
 
-Topic = (
-    SlotsTopic
-    | BlocksTopic
-    | AccountsTopic
-    | BookTopic
-    | TradesTopic
-    | FillsTopic
-    | OrdersTopic
-    | PostingsTopic
-)
+class StakedKey(Struct):
+    stake: int
+    key: str
 
 
-class LevelChange(_Model):
-    side: Side
-    price: int
-    added: int
-    removed: int
+class Staleness(Struct, rename="camel"):
+    cause: str
+    age_ms: int
 
 
-class Trade(_Model):
+class StateProof(Struct, rename="camel"):
+    state: bytes
+    catalog: bytes | None = None
+    owner: OwnerProof | None = None
+    policy: PolicyProof | None = None
+    trade_sequence: bytes | None = None
+
+
+class Status(Struct, rename="camel"):
+    chain_id: str
+    confirmed_slot: int
+    confirmed_height: int
+    finalized_slot: int
+    finalized_height: int
+    node: NodeStatus
+    is_repairing: bool = False
+    max_rules_version: int = 1
+    rules_version: int = 1
+
+
+class Termination(Struct):
+    error: ErrorObject
+    subscription: int | None = None
+
+
+class Trade(Struct, rename="camel"):
     market: int
     transaction_id: str
     price: int
@@ -712,97 +566,370 @@ class Trade(_Model):
     taker_order_id: int
 
 
-class SlotUpdate(_TypedModel, tag="slot"):
-    """Every block of `SlotsTopic`, and a periodic cursor on a topic without changes."""
+class TransactionKey(Struct, rename="camel"):
+    id: str
+    wallet: int
+    nonce: int
+    deadline_ms: int | None = None
+    expiry_slot: int | None = None
+    sequence: str | None = None
 
 
-class BlockUpdate(Block, tag="block"):
+class TransactionRecord(Struct, rename="camel"):
+    slot: int
+    height: int
+    timestamp_ms: int
+    entry_index: int
+    commitment: Commitment
+    reference: str
+    transaction: bytes
+    receipt: Receipt
+    credit_payment_ids: tuple[str, ...] = ()
+    credit_references: tuple[str, ...] = ()
+    is_log_hidden: bool = False
+    nonce: int | None = None
+    sequence: str | None = None
+    sponsor: int | None = None
+    wallet: int | None = None
+
+
+class ValidatorFinding(Struct):
+    validator: int
+    condition: str
+
+
+class Validator(Struct):
+    stake: int
+    key: str
+    bls: BlsIdentity | None = None
+
+
+class Validators(Struct):
+    current: SetInfo
+    next: SetInfo | None = None
+
+
+class VetoInfo(Struct):
+    validator: int
+    slot: int
+
+
+class WalletInfo(Struct, rename="camel"):
+    id: int
+    key: str
+    nonce: int
+    accounts: list[Account]
+    is_hidden: bool = False
+    is_registrar: bool = False
+    is_trade_key_granted: bool = False
+    policy: Policy | None = None
+    requires_acceptance: bool = False
+    trade_key: str | None = None
+    trade_nonce: int = FIRST_TRADE_NONCE
+    get_nonce = _methods.get_nonce
+    get_account = _methods.get_account
+
+
+class Watermark(Struct):
+    slot: int
+    height: int
+
+
+class Page(Struct, Generic[T], rename="camel"):
+    items: list[T]
+    next_cursor: str | None = None
+    complete_after_height: int | None = None
+    is_restricted: bool | None = None
+    previous_chain_id: str | None = None
+
+
+class Fee(BalanceChange, tag_field="type", tag="fee"):
     pass
 
 
-class TransactionsUpdate(_TypedModel, tag="transactions"):
+class Debit(BalanceChange, tag_field="type", tag="debit"):
+    pass
+
+
+class Credit(BalanceChange, tag_field="type", tag="credit"):
+    pass
+
+
+class WalletOpened(Struct, tag_field="type", tag="wallet_opened"):
+    wallet: int
+
+
+class AccountOpened(Struct, tag_field="type", tag="account_opened"):
+    account: int
+    wallet: int
+    asset: int
+
+
+class AssetCreated(Struct, tag_field="type", tag="asset_created"):
+    asset: int
+
+
+class MarketCreated(Struct, tag_field="type", tag="market_created"):
+    market: int
+
+
+class OrderPlaced(OrderChange, tag_field="type", tag="order_placed"):
+    pass
+
+
+class OrderCancelled(OrderChange, tag_field="type", tag="order_cancelled"):
+    pass
+
+
+class Fill(Struct, tag_field="type", tag="fill"):
+    maker: OrderChange
+    remaining: int
+
+
+class HoldPlaced(Struct, rename="camel", tag_field="type", tag="hold_placed"):
+    from_account: int = field(name="from")
+    to_account: int = field(name="to")
+    hold_id: int
+    amount: int
+    expiry_slot: int
+
+
+class HoldClosed(Struct, rename="camel", tag_field="type", tag="hold_closed"):
+    from_account: int = field(name="from")
+    to_account: int = field(name="to")
+    hold_id: int
+    amount: int
+    reason: str
+
+
+class SetScheduled(Struct, rename="camel", tag_field="type", tag="set_scheduled"):
+    number: int
+    start_slot: int
+
+
+class AccountFrozen(Struct, rename="camel", tag_field="type", tag="account_frozen"):
+    account: int
+    is_frozen: bool
+
+
+class SeatFrozen(Struct, rename="camel", tag_field="type", tag="seat_frozen"):
+    market: int
+    wallet: int
+    asset: int
+    is_frozen: bool
+
+
+class WalletRecovered(Struct, tag_field="type", tag="wallet_recovered"):
+    wallet: int
+
+
+class OrderReduced(Struct, tag_field="type", tag="order_reduced"):
+    order: OrderChange
+    remaining: int
+
+
+class OrderExpired(OrderChange, tag_field="type", tag="order_expired"):
+    pass
+
+
+class PaymentFailed(Struct, tag_field="type", tag="payment_failed"):
+    index: int
+    code: str
+
+
+class InstructionStarted(Struct, tag_field="type", tag="instruction_started"):
+    index: int
+
+
+class HoldChanged(Struct, rename="camel", tag_field="type", tag="hold_changed"):
+    from_account: int = field(name="from")
+    to_account: int = field(name="to")
+    hold_id: int
+    amount: int
+    expiry_slot: int
+
+
+class MarketStatusSet(Struct, rename="camel", tag_field="type", tag="market_status_set"):
+    market: int
+    is_cancel_only: bool
+
+
+class TimedHoldPlaced(Struct, rename="camel", tag_field="type", tag="timed_hold_placed"):
+    from_account: int = field(name="from")
+    to_account: int = field(name="to")
+    hold_id: int
+    amount: int
+    deadline_ms: int
+
+
+class TimedHoldChanged(Struct, rename="camel", tag_field="type", tag="timed_hold_changed"):
+    from_account: int = field(name="from")
+    to_account: int = field(name="to")
+    hold_id: int
+    amount: int
+    deadline_ms: int
+
+
+class AcceptanceRequested(Struct, rename="camel", tag_field="type", tag="acceptance_requested"):
+    from_account: int = field(name="from")
+    to_account: int = field(name="to")
+    hold_id: int
+    terms_hash: str
+
+
+class HoldRejected(Struct, rename="camel", tag_field="type", tag="hold_rejected"):
+    from_account: int = field(name="from")
+    to_account: int = field(name="to")
+    hold_id: int
+    reason: str
+
+
+class AcceptanceSet(Struct, rename="camel", tag_field="type", tag="acceptance_set"):
+    wallet: int
+    requires_acceptance: bool
+
+
+class GuardiansChanged(Struct, rename="camel", tag_field="type", tag="guardians_changed"):
+    wallet: int
+    guardian: int
+    is_added: bool
+
+
+class PaymentRecorded(Struct, rename="camel", tag_field="type", tag="payment_recorded"):
+    wallet: int
+    index: int
+    payment_id: str
+    terms_hash: str
+    code: str
+
+
+class PaymentRepeated(Struct, tag_field="type", tag="payment_repeated"):
+    wallet: int
+    index: int
+    height: int
+    code: str
+
+
+class PaymentLogResized(Struct, rename="camel", tag_field="type", tag="payment_log_resized"):
+    wallet: int
+    page_count: int
+    first_index: int
+    deposit: int
+
+
+class CapacitySet(Struct, tag_field="type", tag="capacity_set"):
+    number: int
+
+
+class RegistrarSet(Struct, rename="camel", tag_field="type", tag="registrar_set"):
+    wallet: int
+    is_registrar: bool
+
+
+class OpeningRestricted(Struct, rename="camel", tag_field="type", tag="opening_restricted"):
+    is_opening_restricted: bool
+
+
+Event = Fee | Debit | Credit | WalletOpened | AccountOpened | AssetCreated | MarketCreated | OrderPlaced | OrderCancelled | Fill | HoldPlaced | HoldClosed | SetScheduled | AccountFrozen | SeatFrozen | WalletRecovered | OrderReduced | OrderExpired | PaymentFailed | InstructionStarted | HoldChanged | MarketStatusSet | TimedHoldPlaced | TimedHoldChanged | AcceptanceRequested | HoldRejected | AcceptanceSet | GuardiansChanged | PaymentRecorded | PaymentRepeated | PaymentLogResized | CapacitySet | RegistrarSet | OpeningRestricted | UnknownEvent
+
+
+class SlotsTopic(Struct, tag_field="type", tag="slots"):
+    pass
+
+
+class BlocksTopic(Struct, tag_field="type", tag="blocks"):
+    pass
+
+
+class AccountsTopic(Struct, tag_field="type", tag="accounts"):
+    accounts: list[int]
+
+
+class BookTopic(Struct, tag_field="type", tag="book"):
+    market: int
+
+
+class TradesTopic(Struct, tag_field="type", tag="trades"):
+    market: int
+
+
+class FillsTopic(Struct, tag_field="type", tag="fills"):
+    wallet: int
+
+
+class OrdersTopic(Struct, tag_field="type", tag="orders"):
+    wallet: int
+
+
+class PostingsTopic(Struct, tag_field="type", tag="postings"):
+    guardian: int | None = None
+    asset: int | None = None
+
+
+Topic = SlotsTopic | BlocksTopic | AccountsTopic | BookTopic | TradesTopic | FillsTopic | OrdersTopic | PostingsTopic
+
+
+class Pending(Struct, rename="camel", tag_field="status", tag="pending"):
+    missing_nonce: int | None = None
+
+
+class Executed(TransactionRecord, tag_field="status", tag="executed"):
+    pass
+
+
+class Superseded(Struct, tag_field="status", tag="superseded"):
+    pass
+
+
+class Expired(Struct, tag_field="status", tag="expired"):
+    pass
+
+
+class Unknown(Struct, tag_field="status", tag="unknown"):
+    pass
+
+
+class Refused(Struct, tag_field="status", tag="refused"):
+    error: ErrorObject
+
+
+TransactionStatus = Pending | Executed | Superseded | Expired | Unknown | Refused
+
+
+class SlotUpdate(Struct, tag_field="type", tag="slot"):
+    pass
+
+
+class BlockUpdate(Block, tag_field="type", tag="block"):
+    pass
+
+
+class TransactionsUpdate(Struct, tag_field="type", tag="transactions"):
     transactions: list[TransactionRecord]
 
 
-class BookSnapshot(Book, tag="book_snapshot"):
+class BookSnapshot(Book, tag_field="type", tag="book_snapshot"):
     pass
 
 
-class BookDelta(_TypedModel, tag="book_delta"):
+class BookDelta(Struct, tag_field="type", tag="book_delta"):
     changes: list[LevelChange]
 
 
-class TradesUpdate(_TypedModel, tag="trades"):
+class TradesUpdate(Struct, tag_field="type", tag="trades"):
     trades: list[Trade]
 
 
-class MarketSeat(Seat, kw_only=True):
-    market: int
-
-
-class OrdersSnapshot(_TypedModel, tag="orders_snapshot"):
+class OrdersSnapshot(Struct, tag_field="type", tag="orders_snapshot"):
     seats: list[MarketSeat]
 
 
-class OrderEvent(_Model):
-    """What happened to `quantity` lots of the wallet's own order, of which `remaining` stay open."""
-
-    kind: str
-    cause: str | None
-    market: int
-    client_order_id: int
-    side: Side
-    price: int
-    quantity: int
-    remaining: int
-    transaction_id: str
-
-
-class OrdersUpdate(_TypedModel, tag="orders"):
+class OrdersUpdate(Struct, tag_field="type", tag="orders"):
     events: list[OrderEvent]
 
 
-class Posting(_Model):
-    """One change of one account's balance. Its height and its two indexes identify it on its chain."""
-
-    height: int
-    entry_index: int
-    event_index: int
-    timestamp_ms: int
-    transaction_id: str
-    type: Literal["fee", "debit", "credit"]
-    wallet: int
-    account: int
-    asset: int
-    amount: int
-    balance: int
-    counterparty: int | None
-    reference: str
-
-
-class PostingsUpdate(_TypedModel, tag="postings"):
+class PostingsUpdate(Struct, tag_field="type", tag="postings"):
     postings: list[Posting]
 
 
-Update = (
-    SlotUpdate
-    | BlockUpdate
-    | TransactionsUpdate
-    | BookSnapshot
-    | BookDelta
-    | TradesUpdate
-    | OrdersSnapshot
-    | OrdersUpdate
-    | PostingsUpdate
-)
-
-
-class Notification(_Model):
-    context: Context
-    previous_height: int
-    update: Update
-    block_id: str
-    timestamp_ms: int | None = None
-    """The block's time, with an update of a book, of trades or of orders."""
-    complete_after_height: int | None = None
-    new_customers: tuple[int, ...] = ()
+Update = SlotUpdate | BlockUpdate | TransactionsUpdate | BookSnapshot | BookDelta | TradesUpdate | OrdersSnapshot | OrdersUpdate | PostingsUpdate

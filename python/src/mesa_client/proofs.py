@@ -3,7 +3,7 @@
 import copy
 import struct
 from collections.abc import Sequence
-from typing import Self
+from typing import NamedTuple, Self
 
 import msgspec
 
@@ -51,6 +51,17 @@ _TRADE_SEQUENCE_PROOF = struct.Struct("<32sI1536s4s32s")
 _GRANT_FLAG_OFFSET = 4
 _STATE = struct.Struct("<24x36xI32s108x")
 """Selects the account table's length and root from the preimage of `state_hash`."""
+
+
+class Header(NamedTuple):
+    rules_version: int
+    timestamp_ms: int
+
+
+def decode_header(header: bytes) -> Header:
+    require_proof(len(header) == _HEADER.size, "the header has another length")
+    rules_version, *_, timestamp_ms, _ = _HEADER.unpack(header)
+    return Header(rules_version, timestamp_ms)
 
 
 def _encode_predecessor(predecessor: Predecessor) -> bytes:

@@ -100,6 +100,36 @@ _EVENTS: dict[int, tuple[str, Callable[..., models.Event]]] = {
     19: ("<B", models.InstructionStarted),
     20: ("<IIQQQ", models.HoldChanged),
     21: ("<I?", models.MarketStatusSet),
+    22: ("<IIQQQ", models.TimedHoldPlaced),
+    23: ("<IIQQQ", models.TimedHoldChanged),
+    24: (
+        "<IIQ20s",
+        lambda source, target, hold_id, terms: models.AcceptanceRequested(
+            source, target, hold_id, terms.hex()
+        ),
+    ),
+    25: (
+        "<IIQ4s",
+        lambda source, target, hold_id, reason: models.HoldRejected(source, target, hold_id, reason.decode()),
+    ),
+    26: ("<I?", models.AcceptanceSet),
+    27: ("<II?", models.GuardiansChanged),
+    28: (
+        "<IQ20s20sH",
+        lambda wallet, index, payment_id, terms, code: models.PaymentRecorded(
+            wallet, index, payment_id.hex(), terms.hex(), FINAL_CODE_NAMES[code]
+        ),
+    ),
+    29: (
+        "<IQQH",
+        lambda wallet, index, height, code: models.PaymentRepeated(
+            wallet, index, height, FINAL_CODE_NAMES[code]
+        ),
+    ),
+    30: ("<IIQQ", models.PaymentLogResized),
+    31: ("<I", models.CapacitySet),
+    32: ("<I?", models.RegistrarSet),
+    33: ("<?", models.OpeningRestricted),
 }
 
 

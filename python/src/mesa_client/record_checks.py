@@ -4,19 +4,22 @@ import struct
 from collections.abc import Sequence
 
 from . import models
-from .batches import list_parts, split_events
+from .batches import list_parts, measure_fields, split_events
 from .errors import InvalidResponseError
+from .extensions import ZERO_HASH, compute_terms_hash
 from .models import Credit, Debit, Event, Fill, OrderCancelled, OrderPlaced
 from .receipts import FINAL_CODE_NAMES, REJECTION_NAMES
-from .transactions import MAX_TRANSACTION_VERSION, SPONSORED_VERSIONS, SignedTransaction
+from .transactions import MAX_TRANSACTION_VERSION, SPONSORED_VERSIONS, SignedTransaction, decode_body
 
 _LEG = struct.Struct("<IIQ")
 _QUOTE = struct.Struct("<Q?QQ")
 _FEE_OFFSET, _LISTS_OFFSET = 21, 33
 _IOC, _POST_ONLY, _FOK = 1, 2, 3
 _FUNDING_OFFSET = 31
-_REFERENCE_OFFSETS = {1: 16, 15: 24, 21: 24, 35: 24}
-_LATEST_TAG = 36
+_REFERENCE_OFFSETS = {1: 16, 15: 24, 21: 24, 35: 24, 37: 24, 41: 24, 42: 36}
+_LATEST_TAG = 51
+FIRST_PAYMENT_HOLD_ID = 2**51
+_LogEvent = models.PaymentRecorded | models.PaymentRepeated
 _Leg = tuple[int, int, int]
 _Quote = tuple[int, bool, int, int]
 """The client order id, whether it sells, the price and the quantity."""
@@ -49,8 +52,8 @@ def check_record(chain_id: str, record: models.TransactionRecord) -> None:
         sender = record.wallet, record.nonce, record.sponsor
         return require_equal("the block receipt's sender, nonce and sponsor", sender, (None, None, None))
     require(
-        not record.credit_references,
-        f"the record of {record.receipt.id} has a transaction and creditReferences",
+        not (record.credit_references or record.credit_payment_ids),
+        f"the record of {record.receipt.id} has a transaction and creditReferences or creditPaymentIds",
     )
     try:
         _check_transaction_record(SignedTransaction.decode(chain_id, record.transaction), record)
@@ -78,15 +81,17 @@ def _is_known_transaction(encoding: bytes) -> bool:
         return False
     tag, fields, _ = read_instruction(encoding)
     try:
+        if encoding[0] >= 5:
+            measure_fields(tag, fields)
         return all(_is_known_instruction(*part) for part in list_parts(tag, fields))
     except KeyError:
         return False
 
 
 def _is_known_instruction(tag: int, fields: bytes) -> bool:
-    if tag in (11, 28):
+    if tag in (11, 28, 39):
         time_in_force, self_trade, funding = fields[_FUNDING_OFFSET - 2 : _FUNDING_OFFSET + 1]
-        return time_in_force <= _FOK and self_trade <= 1 and (tag == 28 or funding <= 1)
+        return time_in_force <= _FOK and self_trade <= 1 and (tag != 11 or funding <= 1)
     return tag <= _LATEST_TAG
 
 
@@ -98,7 +103,12 @@ def _check_transaction_record(signed: SignedTransaction, record: models.Transact
         (signed.id, signed.wallet, signed.nonce),
     )
     require(receipt.code not in REJECTION_NAMES, "a record has a code that consumes no nonce")
-    require(record.slot <= signed.expiry_slot, "a record's slot is above its transaction's expiry slot")
+    is_live = (
+        record.timestamp_ms < signed.expiry_slot
+        if signed.has_extension
+        else record.slot <= signed.expiry_slot
+    )
+    require(is_live, "a record's block is beyond its transaction's expiry slot or deadline")
     is_known, is_exit = _is_known_transaction(encoding), False
     if is_known:
         tag, fields, reference = read_instruction(encoding)
@@ -132,6 +142,9 @@ def _check_transaction_record(signed: SignedTransaction, record: models.Transact
     )
     if not (may_pay_less and fee < signed_fee):
         require_equal("the fee", fee, signed_fee)
+    if is_known:
+        _check_extension(signed, record, effects)
+    effects = [event for event in effects if not isinstance(event, _LogEvent)]
     if receipt.code == "applied":
         is_partial = bool(receipt.list_skipped_quotes()) or models.PaymentFailed in map(type, effects)
         is_valid = not is_known or (
@@ -140,6 +153,59 @@ def _check_transaction_record(signed: SignedTransaction, record: models.Transact
     else:
         is_valid = not effects
     require(is_valid, f"the events of {signed.id} contradict its instruction and its code {receipt.code}")
+
+
+def _list_terms_hashes(instruction: bytes, attachment_digest: bytes, id_count: int) -> list[str]:
+    tag, fields = instruction[0], instruction[1:]
+    match tag:
+        case 32:
+            return [
+                compute_terms_hash(b"\1" + part, attachment_digest) for _, part in list_parts(tag, fields)
+            ]
+        case 47:
+            return [ZERO_HASH] * id_count
+        case 48:
+            return [item.hex() for (item,) in struct.iter_unpack("20s", fields[1:])]
+    return [compute_terms_hash(instruction, attachment_digest)]
+
+
+def _check_extension(
+    signed: SignedTransaction, record: models.TransactionRecord, events: list[Event]
+) -> None:
+    """Checks the sequence, a new hold's id and terms, and that exactly the ids that ran have a record."""
+    sequence_name, code, payments = None, record.receipt.code, list[tuple[str, str]]()
+    if signed.has_extension:
+        body = decode_body(encoding := signed.get_body())
+        assert body.extension
+        if sequence := body.extension.sequence:
+            sequence_name = sequence.compute_name(signed.encoding[len(encoding) :][:32])
+        if ids := body.extension.list_ids():
+            digest = body.extension.attachment.digest if body.extension.attachment else b""
+            payments += zip(ids, _list_terms_hashes(body.instruction.encoding, digest, len(ids)), strict=True)
+    require_equal("sequence", record.sequence, sequence_name)
+    records = [event for event in events if isinstance(event, models.PaymentRecorded)]
+    hold_id = FIRST_PAYMENT_HOLD_ID + records[0].index if records else signed.nonce
+    for event in events:
+        if isinstance(event, models.HoldPlaced | models.TimedHoldPlaced) and not record.is_log_hidden:
+            require_equal("the hold's id", event.hold_id, hold_id)
+        elif isinstance(event, models.AcceptanceRequested):
+            require_equal("the hold's terms", [event.terms_hash], [terms for _, terms in payments])
+    is_valid = not any(isinstance(event, _LogEvent) for event in events)
+    if payments and not record.is_log_hidden:
+        failures = {event.index: event.code for event in events if isinstance(event, models.PaymentFailed)}
+        actual = [(item.wallet, item.payment_id, item.terms_hash, item.code) for item in reversed(records)]
+        success = "payment_cancelled" if body.instruction.encoding[0] == 47 else "applied"
+        is_valid = True
+        for index, payment in enumerate(payments):
+            result = failures.get(index, code)
+            expected = (signed.wallet, *payment, success if result == "applied" else result)
+            # An id that fails its check has no record.
+            if result != "payment_cancelled" and actual[-1:] == [expected]:
+                actual.pop()
+            else:
+                is_valid &= result != "applied"
+        is_valid &= not actual
+    require(is_valid, f"the payment records of {signed.id} contradict its payment ids and its code {code}")
 
 
 def _has_continuous_balances(events: Sequence[Event]) -> bool:
@@ -201,7 +267,7 @@ def _matches_instruction(signed: SignedTransaction, tag: int, fields: bytes, eve
             return (opened.wallet, opened.asset) == struct.unpack_from("<II", fields)
         case 11, _:
             return _matches_order(signed.wallet, fields, events)
-        case 28, _:
+        case 28 | 39, _:
             return _matches_order(signed.wallet, fields[:_FUNDING_OFFSET] + b"\0", events)
         case 27, [models.OrderReduced(order, remaining)]:
             return order.wallet == signed.wallet and (
@@ -215,9 +281,46 @@ def _matches_instruction(signed: SignedTransaction, tag: int, fields: bytes, eve
             return wallet == signed.wallet and (market, order_id) == struct.unpack_from("<IQ", fields)
         case 13, _:
             return _matches_replacement(signed.wallet, fields, events)
-        case 15, [models.HoldPlaced(source, target, hold_id, amount, expiry_slot)]:
-            return hold_id == signed.nonce and (source, target, amount, expiry_slot) == struct.unpack_from(
-                "<IIQQ", fields
+        case (15, [models.HoldPlaced(source, target, _, amount, expiry)]) | (
+            37,
+            [models.TimedHoldPlaced(source, target, _, amount, expiry)],
+        ):
+            return (source, target, amount, expiry) == struct.unpack_from("<IIQQ", fields)
+        case 41, [models.TimedHoldPlaced() as hold, models.AcceptanceRequested(source, target, hold_id)]:
+            is_own_hold = (hold.from_account, hold.to_account, hold.hold_id) == (source, target, hold_id)
+            return is_own_hold and _matches_instruction(signed, 37, fields, [hold])
+        case 42, [models.HoldClosed(amount=held), *_]:
+            return _matches_instruction(signed, 16, fields[: _LEG.size] + struct.pack("<Q", held), events)
+        case 43, [closing, models.HoldRejected(source, target, hold_id, reason)]:
+            is_own_hold = (source, target, hold_id, reason.encode()) == struct.unpack_from(
+                "<IIQ20x4s", fields
+            )
+            return is_own_hold and _matches_instruction(signed, 17, fields, [closing])
+        case 44, [models.AcceptanceSet(wallet, is_required)]:
+            return (wallet, is_required) == (signed.wallet, fields[0])
+        case 45, [Debit(account, amount), resizing]:
+            own_account, max_deposit = struct.unpack_from("<I5xQ", fields)
+            is_own_deposit = account == own_account and amount <= max_deposit
+            return is_own_deposit and _matches_instruction(signed, tag, fields, [resizing])
+        case 46, [Credit(account), resizing]:
+            is_own_refund = (account,) == struct.unpack_from("<I", fields)
+            return is_own_refund and _matches_instruction(signed, tag, fields, [resizing])
+        case 45 | 46, [models.PaymentLogResized(wallet)]:
+            return wallet == signed.wallet
+        case 47 | 48, _:
+            return all(isinstance(event, models.PaymentFailed) for event in events)
+        case 49, [models.CapacitySet(number)]:
+            return (number,) == struct.unpack_from("<4xI", fields)
+        case 50, [models.RegistrarSet(wallet, is_registrar)]:
+            return (wallet, is_registrar) == struct.unpack_from("<I?", fields)
+        case 51, [models.OpeningRestricted(is_restricted)]:
+            return is_restricted == fields[0]
+        case 25, _:
+            guardians = struct.unpack_from(f"<x{fields[0]}I", fields)
+            return all(
+                isinstance(event, models.GuardiansChanged)
+                and (event.wallet, event.is_added) == (signed.wallet, event.guardian in guardians)
+                for event in events
             )
         case 16 | 21, [models.HoldClosed(source, target, hold_id, held, "captured"), *payment]:
             (amount,) = struct.unpack_from("<Q", fields, _LEG.size)
@@ -245,11 +348,18 @@ def _matches_instruction(signed: SignedTransaction, tag: int, fields: bytes, eve
             return len(parts) == len(groups) and all(
                 _matches_part(signed, tag, index, parts[index], group) for index, group in enumerate(groups)
             )
-        case 34, [models.HoldChanged(source, target, hold_id, held, expiry_slot)]:
-            added_amount, min_expiry_slot = struct.unpack_from("<QQ", fields, _LEG.size)
+        case 34 | 38, [
+            models.HoldChanged(source, target, hold_id, held, expiry)
+            | models.TimedHoldChanged(source, target, hold_id, held, expiry) as change
+        ]:
+            added_amount, min_expiry = struct.unpack_from("<QQ", fields, _LEG.size)
             is_own_hold = (source, target, hold_id) == _LEG.unpack_from(fields)
-            return is_own_hold and held > added_amount and expiry_slot >= min_expiry_slot
-        case 35, [models.HoldChanged(source, target, hold_id), *payment]:
+            has_unit = not min_expiry or isinstance(change, models.TimedHoldChanged) == (tag == 38)
+            return is_own_hold and has_unit and held > added_amount and expiry >= min_expiry
+        case 35, [
+            models.HoldChanged(source, target, hold_id) | models.TimedHoldChanged(source, target, hold_id),
+            *payment,
+        ]:
             *hold_key, amount = struct.unpack_from("<IIQQ", fields)
             return [source, target, hold_id] == hold_key and _matches_legs(
                 payment, [(source, target, amount)]
@@ -260,7 +370,7 @@ def _matches_instruction(signed: SignedTransaction, tag: int, fields: bytes, eve
             return (market, is_cancel_only) == struct.unpack_from("<I?", fields)
         case 26, [models.WalletRecovered(wallet)]:
             return (wallet,) == struct.unpack_from("<I", fields)
-        case 0 | 14 | 18 | 19 | 20 | 25 | 29 | 30, _:
+        case 0 | 14 | 18 | 19 | 20 | 29 | 30 | 40 | 49, _:
             return not events
         case (7 | 22, [models.AssetCreated()]) | (8, [models.MarketCreated()]):
             return True

@@ -32,6 +32,8 @@ class TransactionTracker:
         *,
         may_be_sent: bool,
     ) -> None:
+        for transaction in transactions:
+            transaction.check_slot_expiry()
         self._client, self._wallet = client, wallet
         self.transactions = transactions
         initial_state: TransactionState = "pending" if may_be_sent else "signed"

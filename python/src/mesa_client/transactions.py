@@ -8,11 +8,17 @@ from typing import Self
 
 from blake3 import blake3
 
+from .batches import measure_fields
 from .encoding import decode_hex, encode_integer, encode_list
+from .extensions import Extension
 from .instructions import (
     ATOMIC_BATCH_TAG,
+    CANCEL_PAYMENTS_TAG,
     FREEZE_WALLET_TAG,
+    IMPORT_PAYMENTS_TAG,
     MAX_TRANSACTION_BYTES,
+    RELEASE_LOG_TAG,
+    RESERVE_LOG_TAG,
     Instruction,
     Resource,
     ResourceKind,
@@ -21,11 +27,12 @@ from .instructions import (
 from .keys import TRANSACTION_DOMAIN, SigningKey, build_signed_message
 from .signatures import verify_signature
 
-MAX_TRANSACTION_VERSION, SPONSORED_VERSIONS = 4, (2, 4)
+MAX_TRANSACTION_VERSION, SPONSORED_VERSIONS = 6, (2, 4, 6)
+_FIRST_EXTENDED_VERSION = 5
 _AUTHORIZATION_BYTES = 96
 _FIRST_SALT = 1 << 16
 _CLIENT_FIELDS = struct.Struct("<IH")
-"""The salt and the count of reserved nonces, which end a body of version 3 or 4."""
+"""The salt and the count of reserved nonces, which follow the instruction from version 3."""
 _ENVELOPE = struct.Struct("<BIQQQIB")
 """The version, wallet, nonce, expiry slot, fee, fee account and cosigner count."""
 
@@ -48,7 +55,20 @@ class SignedTransaction:
     wallet: int
     nonce: int
     expiry_slot: int
+    """With `has_extension`, it is the deadline in ms."""
     encoding: bytes
+
+    @property
+    def has_extension(self) -> bool:
+        return _FIRST_EXTENDED_VERSION <= self.encoding[0] <= MAX_TRANSACTION_VERSION
+
+    def check_slot_expiry(self) -> None:
+        """Only then do a wallet's nonce and a slot prove how the transaction has ended."""
+        if self.has_extension:
+            raise ValueError(
+                f"transaction {self.id} has version {self.encoding[0]}, expected 1 to 4; "
+                "send a payment id with Wallet.submit_payment"
+            )
 
     @classmethod
     def decode(cls, chain_id: str, encoding: bytes) -> Self:
@@ -73,20 +93,6 @@ class SignedTransaction:
         authorizations = struct.iter_unpack("32s64s", self.encoding[-_AUTHORIZATION_BYTES * signer_count :])
         message = build_signed_message(TRANSACTION_DOMAIN, bytes.fromhex(self.id))
         return not all(verify_signature(key, message, signature) for key, signature in authorizations)
-
-
-def add_marker(instruction: Instruction, marker: int) -> Instruction:
-    """Adds `marker` as a declared read of an asset that cannot exist."""
-    reads = [*instruction.reads, (ResourceKind.ASSET, marker)]
-    return Instruction(instruction.encoding, instruction.writes, reads)
-
-
-def has_marker(transaction: SignedTransaction, marker: int) -> bool:
-    body = transaction.get_body()
-    offset = _ENVELOPE.size + 4 * body[_ENVELOPE.size - 1]
-    offset += 1 + 5 * body[offset]
-    reads = struct.iter_unpack("<BI", body[offset + 1 : offset + 1 + 5 * body[offset]])
-    return (ResourceKind.ASSET, marker) in reads
 
 
 def _encode_resources(name: str, required: Iterable[Resource], implicit: Iterable[Resource]) -> bytes:
@@ -115,6 +121,8 @@ class TransactionBody:
     """Selects transaction version 3 or 4, which needs rules version 5."""
     reserved_nonce_count: int = 0
     """The following nonces that belong to the same batch. It needs `has_client_fields`."""
+    extension: Extension | None = None
+    """Selects version 5 or 6, which needs rules version 7. `expiry_slot` is then a block time in ms."""
 
     def list_cosigners(self) -> Sequence[int]:
         """Returns the signers after the sender, with the sponsor first."""
@@ -124,15 +132,24 @@ class TransactionBody:
         """Returns the lowest `fee` that every rules version accepts. Pass `encoding` if you have it."""
         cosigner_count = len(self.list_cosigners())
         length = len(encoding or self.encode()) + _AUTHORIZATION_BYTES * (1 + cosigner_count)
-        surcharge = {FREEZE_WALLET_TAG: 50, ATOMIC_BATCH_TAG: 1}.get(self.instruction.encoding[0], 0)
-        surcharge += count_payments(self.instruction) // 8
+        tag = self.instruction.encoding[0]
+        surcharge = {FREEZE_WALLET_TAG: 50, ATOMIC_BATCH_TAG: 1}.get(
+            tag, count_payments(self.instruction) // 8
+        )
+        if tag in (RESERVE_LOG_TAG, RELEASE_LOG_TAG):
+            surcharge += self.instruction.encoding[9] // 4
+        if extension := self.extension:
+            if tag in (CANCEL_PAYMENTS_TAG, IMPORT_PAYMENTS_TAG):
+                surcharge += len(extension.list_ids()) // 8
+            surcharge += extension.sequence is not None and self.nonce == 0
+            surcharge += len(extension.attachment.ciphertext) // 256 if extension.attachment else 0
         return min_fee * (1 + length // 1024 + cosigner_count // 4 + surcharge)
 
     def encode(self) -> bytes:
         instruction = self.instruction
         implicit_writes = [(ResourceKind.WALLET, self.wallet), (ResourceKind.ACCOUNT, self.fee_account)]
         reads, client_fields = [*instruction.reads], b""
-        if self.has_client_fields:
+        if self.has_client_fields or self.extension:
             client_fields = encode_integer("salt", self.salt or 0, 4) + encode_integer(
                 "reserved_nonce_count", self.reserved_nonce_count, 2
             )
@@ -142,7 +159,9 @@ class TransactionBody:
             reads.append((ResourceKind.ASSET, self.salt))
         return b"".join(
             [
-                bytes([1 + (self.sponsor is not None) + 2 * self.has_client_fields]),
+                bytes(
+                    [(self.sponsor is not None) + (5 if self.extension else 1 + 2 * self.has_client_fields)]
+                ),
                 encode_integer("wallet", self.wallet, 4),
                 encode_integer("nonce", self.nonce, 8),
                 encode_integer("expiry_slot", self.expiry_slot, 8),
@@ -157,6 +176,7 @@ class TransactionBody:
                 _encode_resources("reads", reads, [*implicit_writes, *instruction.writes]),
                 instruction.encoding,
                 client_fields,
+                self.extension.encode() if self.extension else b"",
             ]
         )
 
@@ -186,12 +206,15 @@ def decode_body(encoding: bytes) -> TransactionBody:
         offset = _ENVELOPE.size + 4 * count
         for _ in ("writes", "reads"):
             offset += 1 + 5 * encoding[offset]
-        salt, reserved_count, end = None, 0, len(encoding)
+        salt, reserved_count, extension, end = None, 0, None, len(encoding)
         if has_fields := version >= 3:
             end = max(offset, end - _CLIENT_FIELDS.size)
+            if _FIRST_EXTENDED_VERSION <= version <= MAX_TRANSACTION_VERSION:
+                end = offset + 1 + measure_fields(encoding[offset], encoding[offset + 1 :])
+                extension = Extension.decode(encoding[end + _CLIENT_FIELDS.size :])
             salt, reserved_count = _CLIENT_FIELDS.unpack_from(encoding, end)
-    except (IndexError, struct.error):
-        raise ValueError("the body is malformed") from None
+    except (LookupError, struct.error):
+        raise ValueError("the body is malformed, or has an unknown instruction") from None
     if not 1 <= version <= MAX_TRANSACTION_VERSION:
         raise ValueError(f"the body has version {version}, expected 1 to {MAX_TRANSACTION_VERSION}")
     instruction = Instruction(encoding[offset:end])
@@ -207,4 +230,5 @@ def decode_body(encoding: bytes) -> TransactionBody:
         sponsor,
         has_fields,
         reserved_count,
+        extension,
     )

@@ -32,6 +32,8 @@ from .models import (
 )
 from .proofs import (
     Committee,
+    Header,
+    decode_header,
     get_state_min_fee,
     verify_account_proof,
     verify_last_confirmed,
@@ -185,6 +187,31 @@ class Verifier:
             return proof.block.header[0]
         return (await connection.call_method("getStatus", {}, Response[Status])).value.rules_version
 
+    async def read_header(self, connection: Connection, params: Mapping[str, Any]) -> Header:
+        """Returns the proven header for the `params` of `getReceiptProof` or `getAccountProof`."""
+        if "id" in params:
+            if receipt := await self._fetch_proof(
+                connection, "getReceiptProof", params, Response[ReceiptProof]
+            ):
+                await self.verify_proof(
+                    connection,
+                    lambda committee: verify_receipt_proof(committee, params["id"], receipt, "confirmed"),
+                )
+                return decode_header(receipt.block.header)
+            context = (await self.read_receipt(connection, params)).context
+        elif account := await self._fetch_proof(
+            connection, "getAccountProof", params, Response[AccountProof]
+        ):
+            await self._verify_account(connection, params, account)
+            return decode_header(account.block.header)
+        else:
+            context = (
+                await self._read_answer(connection, "getSlot", {"commitment": "confirmed"}, Response[int])
+            ).context
+        params = {"firstHeight": context.height, "limit": 1, "commitment": "confirmed"}
+        headers = await self._read_answer(connection, "getHeaders", params, Response[list[bytes]])
+        return decode_header(b"".join(headers.value))
+
     async def read_receipt(self, connection: Connection, params: Mapping[str, Any]) -> Response[Receipt]:
         """Returns the proven receipt for the `params` of `getReceiptProof`."""
         commitment: Commitment = params["commitment"] or "finalized"
@@ -216,9 +243,11 @@ class Verifier:
             if isinstance(status, Executed):
                 require_equal("the receipt's id", status.receipt.id, transaction.id)
                 check_records(self.genesis.chain_id, response.context, [status], lambda _: True)
-                if _has_failure(status.receipt):
-                    unapplied.append((transaction, status))
-            elif isinstance(status, Superseded | Expired):
+                is_unapplied = _has_failure(status.receipt)
+            else:
+                is_unapplied = isinstance(status, Superseded | Expired)
+            # A round of payments proves each receipt itself, and relies on no other status.
+            if is_unapplied and not transaction.has_extension:
                 unapplied.append((transaction, status))
         expiry_slots = [item.expiry_slot for item, status in unapplied if isinstance(status, Expired)]
         try:

@@ -16,7 +16,8 @@ from .client import Client, ReadOptions
 from .concurrency import map_concurrently
 from .drafts import Draft
 from .earlier_transactions import resolve_earlier_transactions
-from .errors import KeyChangeIncompleteError, MesaError, OutcomeUnknownError, RpcError
+from .errors import KeyChangeIncompleteError, MesaError, OutcomeUnknownError, PaymentConflictError, RpcError
+from .extensions import Extension
 from .failover import RETRY_DELAY_SECONDS
 from .instructions import (
     GRANT_TRADE_KEY_TAG,
@@ -24,7 +25,8 @@ from .instructions import (
     KEY_CHANGE_TAGS,
     REVOKE_TRADE_KEY_TAG,
     Instruction,
-    find_deadline_slot,
+    cancel_payments,
+    find_deadlines,
     noop,
     revoke_trade_key,
     set_trade_key,
@@ -46,12 +48,15 @@ from .models import (
     is_trade_nonce,
 )
 from .nonces import NonceTracker
+from .payments.attempts import PAYMENT_TAGS
+from .payments.keys import PaymentKey, PaymentOptions, PaymentOutcome
+from .payments.payer import Payer
 from .proofs import verify_owner_proof, verify_trade_sequence_proof
 from .signers import Signer, authorize_transactions
 from .signing_queue import SigningQueue
 from .submission import Outcome, RefusalKind, Resolution, classify_refusal, is_applied
 from .tracker import TransactionTracker
-from .transactions import SignedTransaction, TransactionBody, add_marker, generate_salt, hash_keyed
+from .transactions import SignedTransaction, TransactionBody, generate_salt, hash_keyed
 
 _FEE_ASSET = 0
 _NOOP = noop()
@@ -77,6 +82,16 @@ def _is_exit(instruction: Instruction) -> bool:
     )
 
 
+def _convert_key(key: PaymentKey | str) -> PaymentKey:
+    return key if isinstance(key, PaymentKey) else PaymentKey.from_name(key)
+
+
+def _convert_keys(keys: Iterable[PaymentKey | str]) -> list[PaymentKey]:
+    if isinstance(keys, str):
+        raise TypeError(f"keys is the string {keys!r}, expected a list")
+    return list(map(_convert_key, keys))
+
+
 class Wallet:
     """A wallet with its key. Its methods may run concurrently; transactions apply in signing order.
 
@@ -90,14 +105,15 @@ class Wallet:
         self.address = client.get_wallet_address(info.id)
         self.hold_fee = 0
         """Each `place_hold` pays at least this. Many long holds need more than the required fee."""
+        self.payment_options = PaymentOptions()
+        """Replace it before the first payment."""
+        self._payer = Payer(self)
         self._keys = {info.id: key}
         self._is_trade_key = key.public_key != info.key
         self._sponsor: tuple[int, int] | None = None
         """The sponsor and its fee account."""
         self._cosigners: list[int] = []
         self._fee_account = info.get_account(_FEE_ASSET).id
-        self._marker: int | None = None
-        """A value of `generate_salt`, which each transaction with a salt declares as a read."""
         self._lacks_increased_fee = False
         self._uses_trade_nonces = self._is_trade_key and info.is_trade_key_granted
         self._nonces = NonceTracker(info.get_nonce(self._uses_trade_nonces))
@@ -160,6 +176,98 @@ class Wallet:
         if isinstance(signer, SigningKey):
             add_key(self.client.endpoints.access_keys, signer)
         return signer.wallet
+
+    def _list_cosigners(self) -> list[int]:
+        return [self._sponsor[0], *self._cosigners] if self._sponsor else self._cosigners
+
+    def _check_keys(self, wallets: Iterable[int]) -> None:
+        if missing := [wallet for wallet in wallets if wallet not in self._keys]:
+            raise ValueError(f"wallet {missing[0]} must sign too; pass its key, or use prepare_draft")
+
+    def _check_payment_keys(self) -> None:
+        if self._is_trade_key:
+            raise ValueError(
+                f"the key is the trade key of wallet {self.id}, expected its main key for a payment id"
+            )
+        self._check_keys(self._list_cosigners())
+
+    async def submit_payment(
+        self, key: PaymentKey | str, instruction: Instruction, commitment: Commitment = "finalized"
+    ) -> PaymentOutcome:
+        """Executes `instruction` unless any worker has used `key` before, and returns that id's one outcome.
+
+        After any error or crash, repeat the call. Concurrent calls execute in any order, and their transfers
+        share batches. A string is a name, such as an invoice number.
+        """
+        [outcome] = await self.submit_payments([(key, instruction)], commitment)
+        if outcome.code == "payment_conflict":
+            raise PaymentConflictError(_convert_key(key).id)
+        return outcome
+
+    async def submit_payments(
+        self, payments: Iterable[tuple[PaymentKey | str, Instruction]], commitment: Commitment = "finalized"
+    ) -> list[PaymentOutcome]:
+        """Like `submit_payment` for any number of payments. A conflict is the code of its own outcome."""
+        return await self._pay_ids(list(payments), False, commitment)
+
+    async def retry_payments(
+        self, payments: Iterable[tuple[PaymentKey | str, Instruction]], commitment: Commitment = "finalized"
+    ) -> list[PaymentOutcome]:
+        """Like `submit_payments`, but an id whose latest record is a failure runs again, with any terms."""
+        return await self._pay_ids(list(payments), True, commitment)
+
+    async def _pay_ids(
+        self,
+        payments: list[tuple[PaymentKey | str, Instruction]],
+        passes_failures: bool,
+        commitment: Commitment,
+    ) -> list[PaymentOutcome]:
+        keys, instructions = [_convert_key(key) for key, _ in payments], [item for _, item in payments]
+        if tags := {instruction.encoding[0] for instruction in instructions}.difference(PAYMENT_TAGS):
+            raise ValueError(
+                f"a payment has instruction tag {min(tags)}, expected a transfer, a settlement, a hold, a "
+                "capture, an extension, a mint, a burn, a deposit, a withdrawal or an atomic batch; pass the "
+                "transfers of a batch to submit_payments"
+            )
+        return await self._payer.run_instructions(keys, instructions, passes_failures, commitment)
+
+    async def cancel_payment(
+        self, key: PaymentKey | str, commitment: Commitment = "finalized"
+    ) -> PaymentOutcome:
+        """Makes `key` unpayable, unless it has applied. The code is `payment_cancelled` or `applied`."""
+        return (await self.cancel_payments([key], commitment))[0]
+
+    async def cancel_payments(
+        self, keys: Iterable[PaymentKey | str], commitment: Commitment = "finalized"
+    ) -> list[PaymentOutcome]:
+        """Like `cancel_payment` for any number of keys."""
+        converted = _convert_keys(keys)
+        return await self._payer.run_instructions(
+            converted, [cancel_payments()] * len(converted), True, commitment
+        )
+
+    async def get_payment_status(
+        self, key: PaymentKey | str, commitment: Commitment = "finalized"
+    ) -> PaymentOutcome | None:
+        """Sends nothing. `None` is not final: only `cancel_payment` shows that an id will never be paid."""
+        return (await self.get_payment_statuses([key], commitment))[0]
+
+    async def get_payment_statuses(
+        self, keys: Iterable[PaymentKey | str], commitment: Commitment = "finalized"
+    ) -> list[PaymentOutcome | None]:
+        """Like `get_payment_status` for any number of keys."""
+        return await self._payer.read_outcomes(_convert_keys(keys), commitment)
+
+    async def generate_payment_key(self) -> PaymentKey:
+        """Returns a random id that starts at the log's end. Store it before its first use."""
+        return await self._payer.generate_key()
+
+    async def reserve_payment_log(self, record_count: int) -> None:
+        """Grows the log to at least `record_count` records, for a refundable deposit in asset 0.
+
+        Payments do that as needed, but a process knows only its own, so call it before many workers start.
+        """
+        await self._payer.reserve_records(record_count)
 
     async def prepare_draft(self, instruction: Instruction, lifetime: float = 3600) -> Draft:
         """Signs with the known keys and the chain's next nonce, so the wallet's next transaction voids it."""
@@ -593,43 +701,54 @@ class Wallet:
         """Signs each instruction with its nonce, in one call per signer."""
 
         async def sign_bodies(lifetime: float) -> list[SignedTransaction]:
-            expiry_slot, chain_id = (
-                await self.client.estimate_slot_after(lifetime),
-                self.client.genesis.chain_id,
-            )
-            unsigned, ids_by_signer = [], dict[int, list[str]]()
-            for nonce, instruction in instructions.items():
-                # A noop must not wait for another machine.
-                body, encoding = self._build_body(
-                    nonce, expiry_slot, instruction, omits_remote_signers=instruction == _NOOP
-                )
-                signers = (self.id, *body.list_cosigners())
-                transaction_id = hash_keyed(chain_id, encoding).hex()
-                unsigned.append((transaction_id, nonce, encoding, signers))
-                for wallet in signers:
-                    ids_by_signer.setdefault(wallet, []).append(transaction_id)
-            if missing := [wallet for wallet in ids_by_signer if wallet not in self._keys]:
-                raise ValueError(f"wallet {missing[0]} must sign too; pass its key, or use prepare_draft")
-            authorizations = {
-                wallet: iter(await authorize_transactions(self._keys[wallet], ids))
-                for wallet, ids in ids_by_signer.items()
-            }
-            transactions = []
-            for transaction_id, nonce, encoding, signers in unsigned:
-                encoding += b"".join(next(authorizations[wallet]) for wallet in signers)
-                transactions.append(SignedTransaction(transaction_id, self.id, nonce, expiry_slot, encoding))
-            return transactions
+            expiry_slot = await self.client.estimate_slot_after(lifetime)
+            # A noop must not wait for another machine.
+            bodies = [
+                self._build_body(nonce, expiry_slot, instruction, omits_remote_signers=instruction == _NOOP)
+                for nonce, instruction in instructions.items()
+            ]
+            return await self._sign_bodies(bodies)
 
-        deadline = math.inf
-        if deadline_slot := find_deadline_slot(instructions.values()):
+        seconds, (deadline_slot, deadline_ms) = math.inf, find_deadlines(instructions.values())
+        if deadline_slot:
             slot_count = deadline_slot - await self.client.estimate_slot_after(0)
-            deadline = time.monotonic() + slot_count * self.client.genesis.genesis.slot_duration_ms / 1000
+            seconds = slot_count * self.client.genesis.genesis.slot_duration_ms / 1000
+        if deadline_ms:
+            seconds = min(seconds, (deadline_ms - await self.client.estimate_deadline_after(0)) / 1000)
+        deadline = time.monotonic() + seconds
         return await self._signing_queue.sign_before_expiry(len(instructions), sign_bodies, deadline)
 
+    async def _sign_bodies(self, bodies: list[tuple[TransactionBody, bytes]]) -> list[SignedTransaction]:
+        """Signs each body with its encoding, in one call per signer."""
+        ids = [hash_keyed(self.client.genesis.chain_id, encoding).hex() for _, encoding in bodies]
+        ids_by_signer = dict[int, list[str]]()
+        for transaction_id, (body, _) in zip(ids, bodies, strict=True):
+            for wallet in (self.id, *body.list_cosigners()):
+                ids_by_signer.setdefault(wallet, []).append(transaction_id)
+        self._check_keys(ids_by_signer)
+        authorizations = {
+            wallet: iter(await authorize_transactions(self._keys[wallet], own_ids))
+            for wallet, own_ids in ids_by_signer.items()
+        }
+        transactions = []
+        for transaction_id, (body, encoding) in zip(ids, bodies, strict=True):
+            encoding += b"".join(next(authorizations[wallet]) for wallet in (self.id, *body.list_cosigners()))
+            transactions.append(
+                SignedTransaction(transaction_id, self.id, body.nonce, body.expiry_slot, encoding)
+            )
+        return transactions
+
     def _build_body(
-        self, nonce: int, expiry_slot: int, instruction: Instruction, *, omits_remote_signers: bool
+        self,
+        nonce: int,
+        expiry_slot: int,
+        instruction: Instruction,
+        *,
+        omits_remote_signers: bool = False,
+        extension: Extension | None = None,
+        deadline_ms: int = 0,
     ) -> tuple[TransactionBody, bytes]:
-        """Returns the body with the required fee, and its encoding."""
+        """Returns the body with the required fee, and its encoding. `extension` needs `deadline_ms`."""
         # A trade key and an unpaid exit must pay exactly the current minimum fee.
         min_fees = self.client.list_min_fees(expiry_slot)
         is_exact = self._is_trade_key or (self._lacks_increased_fee and _is_exit(instruction))
@@ -640,8 +759,6 @@ class Wallet:
         cosigners = [wallet for wallet in self._cosigners if wallet in self._keys or not omits_remote_signers]
         # Equal gap repairs must have one id, or a repeated one would conflict with the previous one.
         salt = None if instruction is _NOOP else generate_salt()
-        if salt is not None and self._marker is not None:
-            instruction = add_marker(instruction, self._marker)
         if instruction is _NOOP and self._uses_trade_nonces and not self._is_trade_key:
             instruction = _FAILING_REVOCATION
         needs_version_5 = self._uses_trade_nonces or instruction.encoding[0] >= GRANT_TRADE_KEY_TAG
@@ -651,7 +768,7 @@ class Wallet:
         body = TransactionBody(
             self.id,
             nonce,
-            expiry_slot,
+            deadline_ms if extension else expiry_slot,
             min_fee,
             fee_account,
             instruction,
@@ -659,6 +776,7 @@ class Wallet:
             salt,
             sponsor,
             has_fields,
+            extension=extension,
         )
         hold_fee = self.hold_fee if instruction.encoding[0] in HOLD_FEE_TAGS else 0
         encoding = body.encode()
