@@ -21,7 +21,16 @@ from nacl.signing import SigningKey as Ed25519Key
 from test_faults import ALICE_EUR, ALICE_USD, TEST_TIMEOUT_SECONDS, Proxy
 from websockets.asyncio.server import ServerConnection, serve
 
-from mesa_client import Client, ClientOptions, SigningKey, Wallet, instructions, is_applied, models
+from mesa_client import (
+    Client,
+    ClientOptions,
+    PaymentOptions,
+    SigningKey,
+    Wallet,
+    instructions,
+    is_applied,
+    models,
+)
 from mesa_client.addresses import encode_address
 from mesa_client.keys import build_signed_message
 from mesa_client.transactions import TransactionBody
@@ -161,6 +170,21 @@ async def run_python(case: Case) -> None:
         assert (await client.get_verified_nonce_receipt(wallet.id, 2)).value.id == outcome.receipt.id
 
 
+async def run_python_id(case: Case) -> None:
+    """A log without pages evicts the record, so the second worker scans and confirms it."""
+    options = ClientOptions(
+        chain_id=case.cluster.chain_id, hedge_delay=None, retry_timeout=TEST_TIMEOUT_SECONDS
+    )
+    async with await Client.connect(case.addresses, options) as client:
+        client.add_access_key(case.participant_key)
+        for _ in range(2):
+            wallet = await Wallet.open(client, SigningKey(SEED, case.wallets[0]))
+            wallet.payment_options = PaymentOptions(max_log_records=0)
+            transfer = instructions.transfer(case.accounts[0], case.accounts[1], AMOUNT)
+            outcome = await wallet.submit_payment("INV-1", transfer, "confirmed")
+            assert (outcome.code, outcome.log_index) == ("applied", 0), outcome
+
+
 Operation = Callable[[Case], Awaitable[None]]
 
 
@@ -265,7 +289,7 @@ def validators(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPath
         yield cluster
 
 
-@pytest.mark.parametrize("operation", [run_transfer, run_capture, run_payout, run_python])
+@pytest.mark.parametrize("operation", [run_transfer, run_capture, run_payout, run_python, run_python_id])
 async def test_operation_pays_once_after_each_fault(
     validators: Cluster, tmp_path: Path, operation: Operation
 ) -> None:
@@ -306,7 +330,7 @@ async def test_operation_pays_once_after_each_fault(
     async with await validators.connect() as client:
         client.add_access_key(key)
         await run_case((await create_cases(validators, client, tmp_path, 1))[0], record_reply)
-        skipped_methods = SHARED_METHODS if operation in (run_capture, run_payout) else set()
+        skipped_methods = SHARED_METHODS if operation in (run_capture, run_payout, run_python_id) else set()
         faults = [fault for fault in list_faults(replies) if fault.method not in skipped_methods]
         cases = await create_cases(validators, client, tmp_path, len(faults))
         await asyncio.gather(*map(check_fault, cases, faults))

@@ -1,4 +1,7 @@
-"""Stateless workers pay the same ids while they are killed, the log evicts and a node lies."""
+"""Stateless workers pay the same ids while they are killed, the log evicts and a node lies.
+
+Half of them run the TypeScript library, which `typescript/check` builds.
+"""
 
 import asyncio
 import random
@@ -16,9 +19,12 @@ from mesa_client.batches import list_parts
 from mesa_client.models import Credit
 from mesa_client.record_checks import read_instruction
 
-PROGRAMS = [[sys.executable, str(REPOSITORY / "python/tests/payment_worker.py")]]
+PROGRAMS = [
+    [sys.executable, str(REPOSITORY / "python/tests/payment_worker.py")],
+    ["node", "--import", "tsx", "tests/payment-worker.ts"],
+]
 NAMES = [f"INV-{index}" for index in range(600)]
-WORKER_COUNT, KILL_COUNT, MAX_LOG_RECORDS = 4, 3, 128
+WORKER_COUNT, KILL_COUNT, MAX_LOG_RECORDS = 6, 3, 128
 TIMEOUT_SECONDS = 300
 
 

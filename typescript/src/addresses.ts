@@ -3,17 +3,13 @@ import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
 import { bech32 } from "@scure/base";
 import { decodeHex, encodeInteger } from "./encoding.js";
 import { InputError } from "./errors.js";
+import type { InheritedWallets } from "./schema.js";
 
 const PREFIX = "mesa";
 const TEXT_LENGTH = 27;
 const FORMAT_VERSION = 0;
 
 /** The wallets of an ended chain, whose addresses stay valid on its successor. */
-export interface InheritedWallets {
-  chain_prefix: string;
-  wallet_count: number;
-}
-
 export function encodeAddress(chainId: string, wallet: number): string {
   const payload = concatBytes(
     Uint8Array.of(FORMAT_VERSION),

@@ -1,13 +1,21 @@
 // The encodings are in section 3 of `docs/specification.md`.
 import { base64 } from "@scure/base";
+import { TRANSFER_BATCH_TAG, TRANSFER_TAG } from "./transactions.js";
 
 const LISTS_OFFSET = 33;
 /** The length of a cosigner, of a written resource and of a read resource. */
 const LIST_ITEM_BYTES = [4, 5, 5];
-const TRANSFER_TAG = 1;
-const TRANSFER_BATCH_TAG = 32;
 const ATOMIC_BATCH_TAG = 33;
-const FIXED_FIELD_BYTES: Partial<Record<number, number>> = { 9: 16, 10: 16, 12: 12, 14: 12, 27: 20, 28: 39 };
+const FIXED_FIELD_BYTES: Partial<Record<number, number>> = {
+  9: 16,
+  10: 16,
+  12: 12,
+  14: 12,
+  27: 20,
+  28: 39,
+  39: 39,
+  40: 12,
+};
 /** The offset of the count that ends an instruction's fixed fields, and the length of a counted item. */
 const COUNTED_FIELD_BYTES: Partial<Record<number, [number, number]>> = {
   1: [16, 1],

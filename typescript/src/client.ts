@@ -1,6 +1,6 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { AccessKey } from "./access-keys.js";
-import { parseAddress, type InheritedWallets } from "./addresses.js";
+import { parseAddress } from "./addresses.js";
 import { ConnectBackoff } from "./backoff.js";
 import { redactUrl, type Connection } from "./connection.js";
 import { decodeHex } from "./encoding.js";
@@ -8,16 +8,8 @@ import { GatewayError, GatewayTimeoutError, InputError, MesaError } from "./erro
 import { Gateways } from "./gateways.js";
 import { SigningKey, signVerifiedToken, type Signer } from "./keys.js";
 import { decodeRecord, decodeValue, decodeWallet } from "./models.js";
-import type {
-  Asset,
-  Commitment,
-  Cursor,
-  GenesisInfo,
-  HistoryPage,
-  Response,
-  WalletInfo,
-  WireRecord,
-} from "./models.js";
+import type { Asset, Commitment, Cursor, HistoryPage, Response, WalletInfo } from "./models.js";
+import type { GenesisInfo, InheritedWallets, Page, TransactionRecord } from "./schema.js";
 import { createSecureContext, type TlsOptions } from "./socket.js";
 
 const MAX_ACCESS_KEYS = 256;
@@ -213,7 +205,7 @@ export class Client {
     account: number,
     { cursor, limit = DEFAULT_PAGE_LIMIT }: HistoryOptions = {},
   ): Promise<HistoryPage> {
-    const decodePage = (page: { items: WireRecord[]; nextCursor?: string; previousChainId?: string }) => ({
+    const decodePage = (page: Page<TransactionRecord>) => ({
       records: page.items.map(decodeRecord),
       nextCursor: page.nextCursor ?? null,
       previousChainId: page.previousChainId ?? null,

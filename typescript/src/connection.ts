@@ -8,7 +8,8 @@ import {
   type ErrorObject,
 } from "./errors.js";
 import type { TokenClaims } from "./keys.js";
-import type { GenesisInfo, Response } from "./models.js";
+import type { Response } from "./models.js";
+import type { GenesisInfo } from "./schema.js";
 import { Semaphore } from "./semaphore.js";
 import { openSocket, type Socket } from "./socket.js";
 

@@ -1,3 +1,4 @@
+import type { RpcError as ErrorObject } from "./schema.js";
 import type { SignedTransaction } from "./transactions.js";
 
 /** The base class of the package's errors. */
@@ -24,11 +25,7 @@ export class GatewayTimeoutError extends GatewayError {}
 /** @internal An idle connection has answered no probe, and no request was sent on it. */
 export class IdleConnectionError extends GatewayError {}
 
-export interface ErrorObject {
-  code: number;
-  message: string;
-  data: { name: string; retryAfterMs?: number };
-}
+export type { ErrorObject };
 
 /** A gateway answered with an error. `docs/api.md` lists the values of `code`, such as `forbidden`. */
 export class RpcError extends MesaError {
@@ -68,5 +65,58 @@ export class UnresolvedPaymentError extends MesaError {
     super(
       `the earlier transaction ${transaction.id} has no outcome; resolve it before sending another payment`,
     );
+  }
+}
+
+/** A payment id has no outcome, and may still apply. Repeat the call, or cancel the id. */
+export class PaymentUnresolvedError extends MesaError {
+  override name = "PaymentUnresolvedError";
+
+  constructor(
+    readonly paymentId: string,
+    readonly lastStatus: string,
+    options?: { cause: unknown },
+  ) {
+    super(`payment id ${paymentId} has no outcome, so repeat the call; last status: ${lastStatus}`, options);
+  }
+}
+
+/** The payment id has a record with other terms. */
+export class PaymentConflictError extends MesaError {
+  override name = "PaymentConflictError";
+
+  constructor(readonly paymentId: string) {
+    super(`payment id ${paymentId} has been used with other terms`);
+  }
+}
+
+/** The chain has no payment ids. Nothing was sent. */
+export class PaymentIdsUnsupportedError extends MesaError {
+  override name = "PaymentIdsUnsupportedError";
+
+  constructor(readonly rulesVersion: number) {
+    super(
+      `the chain has rules version ${rulesVersion}, expected 7 or later for payment ids; its operators activate that with \`mesa admin approve-rules 7\` (docs/upgrading-payers.md)`,
+    );
+  }
+}
+
+/** An earlier release may have paid ids that the wallet's log lacks. Nothing was sent. */
+export class MigrationRequiredError extends MesaError {
+  override name = "MigrationRequiredError";
+
+  constructor(wallet: number) {
+    super(
+      `wallet ${wallet} was used before rules version 7; import its queue stores and payout journals with \`mesa migrate\`, and then run \`mesa migrate --finish\` (docs/upgrading-payers.md)`,
+    );
+  }
+}
+
+/** The wallet's payment log could not be opened or grown. */
+export class ReservationFailedError extends MesaError {
+  override name = "ReservationFailedError";
+
+  constructor(readonly code: string) {
+    super(`the reservation of the payment log failed with ${code}`);
   }
 }

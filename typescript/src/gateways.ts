@@ -18,6 +18,19 @@ export class Gateways {
     private readonly options: ConnectionOptions,
   ) {}
 
+  get count(): number {
+    return this.urls.length;
+  }
+
+  get activeUrl(): string {
+    return this.urls[this.#index] as string;
+  }
+
+  /** Moves to the next gateway, unless another call has already left the one at `url`. */
+  avoidGateway(url: string): void {
+    if (this.activeUrl === url) this.#index = (this.#index + 1) % this.urls.length;
+  }
+
   close(): void {
     this.#isClosed = true;
     for (const connection of this.#connections.values()) connection.close();
@@ -33,7 +46,7 @@ export class Gateways {
           if (error instanceof IdleConnectionError) return attempt(this.#getConnection(index));
           throw error;
         });
-        this.#index = index;
+        if (attemptCount > 1) this.#index = index;
         return result;
       } catch (error) {
         if (!(error instanceof MesaError && error.isRetryable)) throw error;

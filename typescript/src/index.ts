@@ -14,6 +14,12 @@ export type {
   TransactionRecord,
   WalletInfo,
 } from "./models.js";
+export {
+  derivePaymentKey,
+  type PaymentIdOptions,
+  type PaymentKey,
+  type PaymentOutcome,
+} from "./payments/keys.js";
 export { sponsorDraft, type Draft, type Sponsor } from "./sponsors.js";
 export type { Outcome } from "./submission.js";
 export { subscribeToAccounts, type AccountsUpdate } from "./subscription.js";

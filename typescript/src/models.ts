@@ -1,9 +1,9 @@
-// The API's values (`docs/openrpc.json`), with amounts as `bigint`.
-import type { InheritedWallets } from "./addresses.js";
+// Converts the API's values (`schema.ts`) to the library's, whose amounts are `bigint`.
 import { listBatchReferences } from "./batches.js";
 import { GatewayError } from "./errors.js";
+import type * as schema from "./schema.js";
 
-export type Commitment = "confirmed" | "finalized";
+export type { Commitment } from "./schema.js";
 
 /** A position in a chain, after which a subscription resumes. It can be stored as JSON. */
 export interface Cursor {
@@ -12,16 +12,9 @@ export interface Cursor {
 }
 
 export interface Response<T> {
-  context: { slot: number; height: number };
-  stale?: { cause: string };
+  context: schema.Context;
+  stale?: schema.Staleness;
   value: T;
-}
-
-export interface GenesisInfo {
-  chainId: string;
-  minFee: string;
-  genesis: { slot_duration_ms: number; predecessor?: { inherited_wallets: InheritedWallets[] } };
-  end?: { successorChainId: string };
 }
 
 export interface Asset {
@@ -89,25 +82,6 @@ export interface HistoryPage {
   previousChainId: string | null;
 }
 
-export interface WireWallet extends Omit<WalletInfo, "accounts" | "tradeKey" | "isHidden"> {
-  isHidden?: boolean;
-  tradeKey?: string | null;
-  accounts: {
-    id: number;
-    asset: number;
-    balance: string;
-    held: string;
-    isFrozen?: boolean;
-    isHidden?: boolean;
-  }[];
-}
-
-export interface WireRecord extends Omit<TransactionRecord, "id" | "code" | "events"> {
-  creditReferences?: string[];
-  transaction: string;
-  receipt: { id: string; code: string; events: OtherEvent["fields"][] };
-}
-
 export function decodeAmount(text: unknown): bigint {
   if (typeof text !== "string" || !/^\d{1,20}$/.test(text)) {
     throw new GatewayError(`an amount in a response is ${JSON.stringify(text)}, expected a string of digits`);
@@ -122,7 +96,7 @@ export function decodeWallet({
   nonce,
   isHidden = false,
   accounts,
-}: WireWallet): WalletInfo {
+}: schema.WalletInfo): WalletInfo {
   return {
     id,
     key,
@@ -139,12 +113,13 @@ export function decodeWallet({
   };
 }
 
-function decodeEvent(fields: OtherEvent["fields"], reference: string): BalanceEvent | OtherEvent {
-  const { type, account, amount, balance, isHidden } = fields;
-  if (type !== "fee" && type !== "debit" && type !== "credit") return { type: "other", fields };
+function decodeEvent(event: schema.EventInfo, reference: string): BalanceEvent | OtherEvent {
+  if (event.type !== "fee" && event.type !== "debit" && event.type !== "credit")
+    return { type: "other", fields: { ...event } };
+  const { type, account, amount, balance, isHidden } = event;
   return {
     type,
-    account: account as number,
+    account,
     amount: decodeAmount(amount),
     balance: isHidden ? null : decodeAmount(balance),
     reference,
@@ -155,12 +130,12 @@ export function decodeRecord({
   slot,
   height,
   timestampMs,
-  wallet,
+  wallet = null,
   reference,
   creditReferences = [],
   transaction,
   receipt,
-}: WireRecord): TransactionRecord {
+}: schema.TransactionRecord): TransactionRecord {
   // A private gateway omits the bytes of another wallet's batch, and sends `creditReferences` instead.
   const partReferences = listBatchReferences(transaction);
   const isAtomic = receipt.events.some(({ type }) => type === "instruction_started");

@@ -1,17 +1,12 @@
 import type { Client } from "./client.js";
-import { GatewayError, OutcomeUnknownError, RpcError, type ErrorObject } from "./errors.js";
-import {
-  decodeRecord,
-  decodeValue,
-  type Commitment,
-  type TransactionRecord,
-  type WireRecord,
-} from "./models.js";
+import { GatewayError, OutcomeUnknownError, RpcError } from "./errors.js";
+import { decodeRecord, decodeValue, type Commitment, type TransactionRecord } from "./models.js";
+import type { TransactionStatus } from "./schema.js";
 import type { SignedTransaction } from "./transactions.js";
 
 const MAX_WAIT_MS = 60_000;
 /** These refusals end once the other transaction with this nonce does. */
-const NONCE_REFUSALS = ["nonce_consumed", "nonce_conflict", "nonce_too_far_ahead"];
+export const NONCE_REFUSALS = ["nonce_consumed", "nonce_conflict", "nonce_too_far_ahead"];
 
 /** How a payment ended. Unless `status` is `applied`, it moved nothing but the fee of a failure, and may be signed again. */
 export type Outcome = { id: string } & (
@@ -21,11 +16,11 @@ export type Outcome = { id: string } & (
   | { status: "refused"; error: RpcError }
 );
 
-type WireStatus = { id: string } & (
-  | ({ status: "executed" } & WireRecord)
-  | { status: "superseded" | "expired" | "pending" | "unknown" }
-  | { status: "refused"; error: ErrorObject }
-);
+type WireStatus = { id: string } & TransactionStatus;
+
+export function getWaitTimeout(client: Client): number {
+  return Math.min(Math.ceil(client.options.requestTimeoutMs / 2), MAX_WAIT_MS);
+}
 
 /** Throws a retryable error if the transaction has no outcome yet. */
 function decodeOutcome(id: string, result: WireStatus): Outcome {
@@ -63,7 +58,7 @@ export async function waitForOutcome(
   mayBeSent: boolean,
 ): Promise<Outcome> {
   const { id, encoding } = transaction;
-  const timeoutMs = Math.min(Math.ceil(client.options.requestTimeoutMs / 2), MAX_WAIT_MS);
+  const timeoutMs = getWaitTimeout(client);
   let sendCount = mayBeSent ? 1 : 0;
   try {
     return await client.gateways.retryAttempt(client.options.outcomeTimeoutMs, async (connection) => {

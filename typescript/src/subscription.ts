@@ -1,7 +1,8 @@
 import type { Client } from "./client.js";
 import type { Connection } from "./connection.js";
 import { GatewayError, InputError, RpcError } from "./errors.js";
-import { decodeRecord, decodeValue, type Cursor, type TransactionRecord, type WireRecord } from "./models.js";
+import { decodeRecord, decodeValue, type Cursor, type TransactionRecord } from "./models.js";
+import type { Notification } from "./schema.js";
 
 /** The interval at which a gateway reports a subscription's height while nothing changes. */
 const HEARTBEAT_INTERVAL_MS = 1000;
@@ -12,15 +13,9 @@ export interface AccountsUpdate {
   cursor: Cursor;
 }
 
-interface Notification {
-  context: { height: number };
-  previousHeight: number;
-  update: { transactions?: WireRecord[] };
-}
-
 function decodeUpdate({ chainId, height }: Cursor, notification: Notification): AccountsUpdate {
   const { previousHeight, context, update } = notification;
-  const records = (update.transactions ?? []).map(decodeRecord);
+  const records = update.type === "transactions" ? update.transactions.map(decodeRecord) : [];
   // An update without records may repeat the height.
   const minHeight = records.length > 0 ? height + 1 : height;
   if (previousHeight !== height || !(context.height >= minHeight)) {

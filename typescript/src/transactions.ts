@@ -6,14 +6,18 @@ import { base64 } from "@scure/base";
 import { decodeHex, encodeInteger, encodeList } from "./encoding.js";
 import { InputError } from "./errors.js";
 import type { Signer } from "./keys.js";
+import type { PositionInfo } from "./schema.js";
 
 const ENVELOPE_BYTES = 34;
 const AUTHORIZATION_BYTES = 96;
 const MAX_REFERENCE_BYTES = 64;
-const TRANSFER_TAG = 1;
+export const TRANSFER_TAG = 1;
+export const TRANSFER_BATCH_TAG = 32;
+const RESERVATION_TAG = 45;
 const ACCOUNT_RESOURCE = 1;
 const ASSET_RESOURCE = 2;
-const SPONSORED_VERSIONS = [2, 4];
+const REGISTRY_RESOURCE = 5;
+const SPONSORED_VERSIONS = [2, 4, 6];
 const TRANSACTION_DOMAIN = utf8ToBytes("\x04mesa\x00");
 
 /** A transaction that applies at most once, however often it is sent. It can be stored as JSON. */
@@ -27,6 +31,7 @@ export interface SignedTransaction {
 export interface Instruction {
   encoding: Uint8Array;
   writtenAccounts: number[];
+  writesRegistry?: boolean;
 }
 
 export interface Body {
@@ -39,6 +44,23 @@ export interface Body {
   /** Gives equal payments different ids. It is a declared read of an asset id, which every rules version accepts. */
   salt?: number;
   instruction: Instruction;
+}
+
+export interface TemporarySequence {
+  number: bigint;
+  deadlineMs: number;
+}
+
+export interface Identity {
+  position: PositionInfo;
+  ids: string[];
+}
+
+export interface TemporaryBody extends Omit<Body, "expirySlot" | "fee"> {
+  deadlineMs: number;
+  salt: number;
+  sequence: TemporarySequence;
+  identity?: Identity;
 }
 
 export function generateSalt(): number {
@@ -70,25 +92,78 @@ export function encodeTransfer(from: number, to: number, amount: bigint, referen
   return { encoding, writtenAccounts: [from, to] };
 }
 
-function encodeResources(kind: number, ids: number[]): Uint8Array {
-  const encodeResource = (id: number) => concatBytes(Uint8Array.of(kind), encodeInteger("resource", id, 4));
-  return encodeList("resources", [...new Set(ids)].map(encodeResource));
+/** Grows the sender's payment log by up to `maxStep` pages. */
+export function encodeReservation(
+  account: number,
+  pageCount: number,
+  maxStep: number,
+  maxDeposit: bigint,
+): Instruction {
+  const encoding = concatBytes(
+    Uint8Array.of(RESERVATION_TAG),
+    encodeInteger("account", account, 4),
+    encodeInteger("pageCount", pageCount, 4),
+    encodeInteger("maxStep", maxStep, 1),
+    encodeInteger("maxDeposit", maxDeposit, 8),
+  );
+  return { encoding, writtenAccounts: [account], writesRegistry: true };
 }
 
-export function encodeBody({ sponsor, salt, instruction, ...body }: Body): Uint8Array {
+function encodeResources(kind: number, ids: number[]): Uint8Array[] {
+  return [...new Set(ids)].map((id) => concatBytes(Uint8Array.of(kind), encodeInteger("resource", id, 4)));
+}
+
+export function encodeBody({ sponsor, salt, instruction, ...body }: Body, baseVersion = 1): Uint8Array {
   const declaredAccounts = instruction.writtenAccounts.filter((account) => account !== body.feeAccount);
   return concatBytes(
-    Uint8Array.of(sponsor === undefined ? 1 : 2),
+    Uint8Array.of(sponsor === undefined ? baseVersion : baseVersion + 1),
     encodeInteger("wallet", body.wallet, 4),
     encodeInteger("nonce", body.nonce, 8),
     encodeInteger("expirySlot", body.expirySlot, 8),
     encodeInteger("fee", body.fee, 8),
     encodeInteger("feeAccount", body.feeAccount, 4),
     encodeList("cosigners", sponsor === undefined ? [] : [encodeInteger("sponsor", sponsor, 4)]),
-    encodeResources(ACCOUNT_RESOURCE, declaredAccounts),
-    encodeResources(ASSET_RESOURCE, salt === undefined ? [] : [salt]),
+    encodeList("writes", [
+      ...encodeResources(REGISTRY_RESOURCE, instruction.writesRegistry ? [0] : []),
+      ...encodeResources(ACCOUNT_RESOURCE, declaredAccounts),
+    ]),
+    encodeList("reads", encodeResources(ASSET_RESOURCE, salt === undefined ? [] : [salt])),
     instruction.encoding,
   );
+}
+
+function encodeIdentity(identity?: Identity): Uint8Array {
+  if (!identity) return Uint8Array.of(0);
+  return concatBytes(
+    Uint8Array.of(1),
+    encodeInteger("index", identity.position.index, 8),
+    decodeHex("chainValue", identity.position.chainValue, 20),
+    encodeList("ids", identity.ids.map(hexToBytes)),
+  );
+}
+
+/** Encodes a body of version 5 or 6, with the fee that it requires. */
+export function encodeTemporaryBody(
+  { deadlineMs, salt, sequence, identity, ...body }: TemporaryBody,
+  minFee: bigint,
+): Uint8Array {
+  const extension = concatBytes(
+    encodeInteger("salt", salt, 4),
+    // No nonce is reserved, and the sequence is temporary.
+    Uint8Array.of(0, 0, 1),
+    encodeInteger("number", sequence.number, 8),
+    encodeInteger("deadlineMs", sequence.deadlineMs, 8),
+    encodeIdentity(identity),
+    // There is no attachment.
+    Uint8Array.of(0),
+  );
+  const encodeWithFee = (fee: bigint) =>
+    concatBytes(encodeBody({ ...body, expirySlot: deadlineMs, fee }, 5), extension);
+  const length = encodeWithFee(0n).length + AUTHORIZATION_BYTES * (body.sponsor === undefined ? 1 : 2);
+  const { encoding } = body.instruction;
+  const surcharge =
+    encoding[0] === RESERVATION_TAG ? (encoding[9] ?? 0) >> 2 : (identity?.ids.length ?? 0) >> 3;
+  return encodeWithFee(minFee * BigInt(1 + (length >> 10) + surcharge + Number(body.nonce === 0)));
 }
 
 /** Decodes the start of a body or a transaction in base64, whose layout is the same in every version. */

@@ -2,9 +2,13 @@ import { encodeAddress } from "./addresses.js";
 import { checkAmount } from "./amounts.js";
 import type { Client } from "./client.js";
 import { encodeInteger } from "./encoding.js";
-import { InputError, UnresolvedPaymentError } from "./errors.js";
+import { InputError, PaymentConflictError, UnresolvedPaymentError } from "./errors.js";
 import type { Signer } from "./keys.js";
 import { decodeAmount, decodeWallet, type WalletInfo } from "./models.js";
+import { CANCELLATION } from "./payments/attempts.js";
+import { convertKey, type PaymentIdOptions, type PaymentKey, type PaymentOutcome } from "./payments/keys.js";
+import { Payer } from "./payments/payer.js";
+import { SharedRead } from "./shared-read.js";
 import { requestSponsorship, type Sponsor } from "./sponsors.js";
 import { waitForOutcome, type Outcome } from "./submission.js";
 import * as transactions from "./transactions.js";
@@ -12,6 +16,7 @@ import type { SignedTransaction } from "./transactions.js";
 
 const FEE_ASSET = 0;
 const MAX_QUEUED_PAYMENTS = 1024;
+const MAX_CACHED_WALLETS = 65_536;
 
 export interface Payment {
   /** The payee's address. */
@@ -39,12 +44,17 @@ function findAccount(role: string, wallet: WalletInfo, asset: number): number {
 }
 
 /**
- * Pays from one wallet. Each payment is signed once, and only after the preceding one is confirmed,
+ * Pays from one wallet. A payment without an id is signed once, and only after the preceding one is confirmed,
  * so there is never a gap in the nonces.
  */
 export class Wallet {
   readonly address: string;
+  /** Replace it before the first payment. */
+  paymentIdOptions: PaymentIdOptions = {};
   readonly #key: Signer;
+  readonly #payer: Payer;
+  /** An account never changes its wallet or its asset. */
+  readonly #walletReads = new Map<number, SharedRead<WalletInfo>>();
   /** The transactions, by id, whose outcome was reported as unknown. */
   readonly #unresolved = new Map<string, SignedTransaction>();
   #queueTail: Promise<unknown> = Promise.resolve();
@@ -56,6 +66,13 @@ export class Wallet {
     readonly id: number,
   ) {
     this.#key = key;
+    this.#payer = new Payer({
+      client,
+      id,
+      key,
+      getOptions: () => this.paymentIdOptions,
+      findFeeAccount: (wallet) => this.#findCachedAccount("fee payer", wallet, FEE_ASSET),
+    });
     this.address = encodeAddress(client.options.chainId, id);
   }
 
@@ -71,15 +88,101 @@ export class Wallet {
     return wallet;
   }
 
-  /** Signs and sends a payment. After any error other than `OutcomeUnknownError`, it was not sent. */
-  async sendPayment(payment: Payment, { sponsor, onSigned }: PaymentOptions = {}): Promise<Outcome> {
-    const { to, asset, amount, reference = "" } = payment;
+  /**
+   * Makes `payment` unless any worker has used `key` before, and returns that id's one outcome. After any error or
+   * crash, repeat the call. Concurrent calls execute in any order, and share batches. A string is a name, such as an
+   * invoice number.
+   */
+  async submitPayment(key: PaymentKey | string, payment: Payment): Promise<PaymentOutcome> {
+    const [outcome] = (await this.submitPayments([[key, payment]])) as [PaymentOutcome];
+    if (outcome.code === "payment_conflict") throw new PaymentConflictError(convertKey(key).id);
+    return outcome;
+  }
+
+  /** Like `submitPayment` for any number of payments. A conflict is the code of its own outcome. */
+  submitPayments(payments: Iterable<readonly [PaymentKey | string, Payment]>): Promise<PaymentOutcome[]> {
+    return this.#payIds(payments, false);
+  }
+
+  /** Like `submitPayments`, but an id whose latest record is a failure runs again, with any terms. */
+  retryPayments(payments: Iterable<readonly [PaymentKey | string, Payment]>): Promise<PaymentOutcome[]> {
+    return this.#payIds(payments, true);
+  }
+
+  /** Makes `key` unpayable, unless it has applied. The code is `payment_cancelled` or `applied`. */
+  async cancelPayment(key: PaymentKey | string): Promise<PaymentOutcome> {
+    return (await this.cancelPayments([key]))[0] as PaymentOutcome;
+  }
+
+  async cancelPayments(keys: readonly (PaymentKey | string)[]): Promise<PaymentOutcome[]> {
+    return this.#payer.runInstructions(
+      keys.map((key) => ({ key: convertKey(key), instruction: CANCELLATION })),
+      true,
+    );
+  }
+
+  /** Sends nothing. Null is not final: only `cancelPayment` shows that an id will never be paid. */
+  async getPaymentStatus(key: PaymentKey | string): Promise<PaymentOutcome | null> {
+    return (await this.getPaymentStatuses([key]))[0] ?? null;
+  }
+
+  async getPaymentStatuses(keys: readonly (PaymentKey | string)[]): Promise<(PaymentOutcome | null)[]> {
+    return this.#payer.readOutcomes(keys.map(convertKey));
+  }
+
+  /** Returns a random id that starts at the log's end. Store it before its first use. */
+  generatePaymentKey(): Promise<PaymentKey> {
+    return this.#payer.generateKey();
+  }
+
+  /**
+   * Grows the log to at least `recordCount` records, for a refundable deposit in asset 0. Payments do that as needed,
+   * but a process knows only its own, so call it before many workers start.
+   */
+  async reservePaymentLog(recordCount: number): Promise<void> {
+    encodeInteger("recordCount", recordCount, 4);
+    await this.#payer.reserveRecords(recordCount);
+  }
+
+  async #payIds(payments: Iterable<readonly [PaymentKey | string, Payment]>, passesFailures: boolean) {
+    const checked = Array.from(payments, ([key, payment]) => ({
+      key: convertKey(key),
+      ...this.#checkPayment(payment),
+    }));
+    const items = checked.map(async ({ key, payee, asset, amount, reference }) => {
+      const from = await this.#findCachedAccount("sender", this.id, asset);
+      const to = await this.#findCachedAccount("payee", payee, asset);
+      return { key, instruction: transactions.encodeTransfer(from, to, amount, reference) };
+    });
+    return this.#payer.runInstructions(await Promise.all(items), passesFailures);
+  }
+
+  async #findCachedAccount(role: string, wallet: number, asset: number): Promise<number> {
+    let read = this.#walletReads.get(wallet);
+    if (!read) {
+      if (this.#walletReads.size === MAX_CACHED_WALLETS) this.#walletReads.clear();
+      this.#walletReads.set(
+        wallet,
+        (read = new SharedRead(async () => (await this.#readWallet(wallet)).value)),
+      );
+    }
+    const account = (await read.getValue()).accounts.find((account) => account.asset === asset);
+    return account?.id ?? findAccount(role, await read.getValue(0), asset);
+  }
+
+  #checkPayment({ to, asset, amount, reference = "" }: Payment) {
     const payee = this.client.parseAddress(to);
     checkAmount("amount", amount);
     encodeInteger("asset", asset, 4);
     transactions.encodeReference(reference);
+    return { payee, asset, amount, reference };
+  }
+
+  /** Signs and sends a payment without an id. After any error other than `OutcomeUnknownError`, it was not sent. */
+  async sendPayment(payment: Payment, { sponsor, onSigned }: PaymentOptions = {}): Promise<Outcome> {
+    const { payee, ...terms } = this.#checkPayment(payment);
     return this.#runPayment(onSigned ? "stored" : "new", async () => {
-      const transaction = await this.#signPayment(payee, { asset, amount, reference }, sponsor);
+      const transaction = await this.#signPayment(payee, terms, sponsor);
       await onSigned?.(transaction);
       return transaction;
     });

@@ -3,12 +3,17 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { encodeAddress, formatAmount, parseAddress, parseAmount, SigningKey } from "../src/index.js";
+import { CANCELLATION, groupAttempts, type Group } from "../src/payments/attempts.js";
+import { derivePaymentKey, hashId } from "../src/payments/keys.js";
+import { LogScan } from "../src/payments/positions.js";
 import {
   authorizeTransaction,
   buildTransaction,
   checkTransaction,
   encodeBody,
+  encodeTemporaryBody,
   encodeTransfer,
+  type Instruction,
 } from "../src/transactions.js";
 
 interface Vector {
@@ -138,4 +143,36 @@ test("a key file is checked, and only encodeKeyFile discloses the seed", () => {
     () => SigningKey.decodeKeyFile(text.replace(key.publicKey, "00".repeat(32))),
     /has public_key 0000/,
   );
+});
+
+test("the vectors of payment ids are reproduced", () => {
+  const document = readVectors("test-vectors") as {
+    version_5_vectors: { body: string; deadline_ms: number; payment_ids: string[]; terms_hashes: string[] }[];
+    payment_log_step: { chain_value: string; record: string; next_chain_value: string };
+  };
+  const { version_5_vectors: vectors, payment_log_step: step } = document;
+  const [position, transfer] = [
+    { index: 9, chainValue: step.chain_value },
+    encodeTransfer(4, 7, 1250n, "Café 42"),
+  ];
+  const ids = ["01".repeat(20), "02".repeat(20)];
+  const listAttempts = (...instructions: Instruction[]) =>
+    instructions.map((instruction, index) => ({ id: ids[index] as string, position, instruction }));
+  for (const [nonce, attempts] of [
+    [0, listAttempts(transfer)],
+    [1, listAttempts(transfer, encodeTransfer(4, 9, 2n ** 64n - 1n, ""))],
+    [12, listAttempts(CANCELLATION, CANCELLATION)],
+  ] as const) {
+    const { body, deadline_ms: deadlineMs } = vectors[nonce] as (typeof vectors)[0];
+    const [{ instruction, identity }] = groupAttempts(attempts, true) as [Group];
+    const sequence = { number: 12345n, deadlineMs };
+    const fields = { wallet: 1, nonce, deadlineMs, feeAccount: 3, salt: 0, sequence, instruction, identity };
+    assert.equal(bytesToHex(encodeTemporaryBody(fields, 1n)), body);
+  }
+  assert.deepEqual([hashId("mesa-terms", transfer.encoding)], vectors[0]?.terms_hashes);
+  assert.equal(derivePaymentKey("INV-1001").id, "e68ee9047b5c78e9fd5a1e83db8b1edb306020d4");
+  const scan = new LogScan(position);
+  scan.appendRecords(hexToBytes(step.record));
+  assert.deepEqual(scan.end, { index: 10, chainValue: step.next_chain_value });
+  assert.equal(scan.findOutcome(ids[0] as string, true)?.height, 77);
 });

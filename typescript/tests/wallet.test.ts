@@ -15,7 +15,7 @@ import {
   USD,
 } from "./cluster.js";
 
-test("the manual's example pays", async (context) => {
+test("the manual's example pays once", async (context) => {
   const cluster = await startCluster(context);
   const example = /```js\n(.*?)```/s.exec(
     await readFile(join(REPOSITORY, "docs/typescript.md"), "utf8"),
@@ -24,8 +24,10 @@ test("the manual's example pays", async (context) => {
   const source = example.replace('"mesa-client"', JSON.stringify(import.meta.resolve("mesa-client")));
   await writeFile(join(cluster.directory, "pay.mjs"), source);
   const words = ["pay.mjs", cluster.chainId, cluster.addresses.bob, ...cluster.urls];
-  const { stdout } = await runProgram(process.execPath, words, { cwd: cluster.directory });
-  assert.equal(stdout, "applied\nINV-1001\n");
+  for (let runCount = 0; runCount < 2; runCount++) {
+    const { stdout } = await runProgram(process.execPath, words, { cwd: cluster.directory });
+    assert.equal(stdout, "applied\nINV-1001\n");
+  }
   assert.equal(await getBalance(await cluster.openWallet("bob"), USD), INITIAL_BALANCE + 1250n);
 });
 

@@ -108,7 +108,10 @@ class RecordReader:
         try:
             return await client._read("getPaymentRecords", Response[PaymentRecords], _CONFIRMED, **params)
         except RpcError as error:
-            require(error.name != "invalid_params", f"the payment log has no index {first_index}")
+            require(
+                error.name not in ("invalid_params", "not_found"),
+                f"the payment log has no index {first_index}",
+            )
             has_archives = is_history_gap(error) and client.endpoints.options.old_archives
             while has_archives and (predecessor := await client.connect_predecessor()):
                 client = predecessor

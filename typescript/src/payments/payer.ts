@@ -1,0 +1,168 @@
+// Pays each payment id at most once, from any number of workers that share a wallet and nothing else.
+//
+// The ledger enforces that, so every call may be repeated at any point.
+import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
+import { base64 } from "@scure/base";
+import {
+  InputError,
+  MigrationRequiredError,
+  PaymentIdsUnsupportedError,
+  PaymentUnresolvedError,
+} from "../errors.js";
+import type { Status, TransactionRecord, WalletInfo } from "../schema.js";
+import { SharedRead } from "../shared-read.js";
+import { Call, type Item, type PayerParts } from "./calls.js";
+import { HEADER_MS, PaymentLog } from "./capacity.js";
+import { hashId, ID_BYTES, type PaymentKey, type PaymentOutcome } from "./keys.js";
+import { FIRST_POSITION, formatPosition } from "./positions.js";
+import { Rounds, sleep, type Sender } from "./rounds.js";
+import { isHistoryGap, RecordReader } from "./search.js";
+
+const PAYMENT_ID_RULES_VERSION = 7;
+const CREATION_TOLERANCE_MS = 5000;
+const POLL_INTERVAL_MS = 10;
+/** An `import_payments` with one zero terms hash. */
+const MARKER_IMPORT = { encoding: Uint8Array.of(48, 1, ...new Uint8Array(ID_BYTES)), writtenAccounts: [] };
+
+/** The caches of a wallet's payments. None of them is needed for safety. */
+export class Payer {
+  readonly #parts: PayerParts;
+  /** Its value is the rules version of the genesis. */
+  readonly #support = new SharedRead(() => this.#checkSupport());
+  readonly #migration = new SharedRead(() => this.#checkMigration());
+  readonly #finalityReads = new Map<number, Promise<unknown>>();
+
+  constructor(private readonly sender: Sender) {
+    const rounds = new Rounds(sender);
+    this.#parts = { sender, rounds, log: new PaymentLog(sender, rounds), reader: new RecordReader(sender) };
+  }
+
+  #callMethod<T>(method: string, params: object) {
+    const { gateways, options } = this.sender.client;
+    return gateways.retryAttempt(options.retryTimeoutMs, (connection) =>
+      connection.callMethod<T>(method, params),
+    );
+  }
+
+  async #checkSupport(): Promise<number> {
+    const initialVersion = (await this.sender.client.getGenesis()).genesis.rules_version ?? 0;
+    if (initialVersion < PAYMENT_ID_RULES_VERSION) {
+      const { rulesVersion = 1 } = (await this.#callMethod<Status>("getStatus", {})).value;
+      if (rulesVersion < PAYMENT_ID_RULES_VERSION) throw new PaymentIdsUnsupportedError(rulesVersion);
+    }
+    return initialVersion;
+  }
+
+  /** Fails if an earlier release may have paid ids that the log lacks. */
+  async #checkMigration(): Promise<void> {
+    if ((await this.#support.getValue()) >= PAYMENT_ID_RULES_VERSION) return;
+    const [{ log, reader }, { client, id: wallet }] = [this.#parts, this.sender];
+    const [id, header] = [hashId("mesa-migration"), await log.header.getValue(0)];
+    // A log evicts only after a migration has let it grow to its limit.
+    if (header && (header.first.index > 0 || (await reader.lookUpIds([id])).infos[0]?.record)) return;
+    const { value: nonce } = await client.readValue(
+      "getWallet",
+      { wallet },
+      (info: WalletInfo) => info.nonce,
+      "confirmed",
+    );
+    if (nonce !== 0 && !(await this.#hasStartedAfterActivation())) throw new MigrationRequiredError(wallet);
+    await new Call(this.#parts, [{ key: { id }, instruction: MARKER_IMPORT }], true).runInstructions();
+  }
+
+  /** Whether the block of the wallet's first transaction is stored, and has payment ids. */
+  async #hasStartedAfterActivation(): Promise<boolean> {
+    const { client, id: wallet } = this.sender;
+    try {
+      const getHeight = (record: TransactionRecord) => record.height;
+      const { value: firstHeight } = await client.readValue(
+        "getTransactionByNonce",
+        { wallet, nonce: 0 },
+        getHeight,
+        "confirmed",
+      );
+      const getVersion = ([header]: [string]) => base64.decode(header)[0] ?? 0;
+      const { value } = await client.readValue(
+        "getHeaders",
+        { firstHeight, limit: 1 },
+        getVersion,
+        "confirmed",
+      );
+      return value >= PAYMENT_ID_RULES_VERSION;
+    } catch (error) {
+      if (isHistoryGap(error)) return false;
+      throw error;
+    }
+  }
+
+  async generateKey(): Promise<PaymentKey> {
+    await this.#support.getValue();
+    const header = await this.#parts.log.header.getValue(HEADER_MS);
+    return { id: bytesToHex(randomBytes(ID_BYTES)), position: { ...(header?.end ?? FIRST_POSITION) } };
+  }
+
+  async reserveRecords(recordCount: number): Promise<void> {
+    await this.#support.getValue();
+    await this.#parts.log.reserveRecords(recordCount);
+  }
+
+  async runInstructions(items: Item[], passesFailures: boolean): Promise<PaymentOutcome[]> {
+    await this.#support.getValue();
+    // A key with a position is newer than the log, so no earlier release has paid it.
+    if (!this.sender.getOptions().isMigrated && items.some(({ key }) => !key.position))
+      await this.#migration.getValue();
+    await this.#runCalls(items, passesFailures);
+    return items.map(({ outcome }) => outcome as PaymentOutcome);
+  }
+
+  async readOutcomes(keys: PaymentKey[]): Promise<(PaymentOutcome | null)[]> {
+    await this.#support.getValue();
+    const items = keys.map((key): Item => ({ key }));
+    await this.#runCalls(items, false);
+    return items.map(({ outcome }) => outcome ?? null);
+  }
+
+  async #runCalls(items: Item[], passesFailures: boolean): Promise<void> {
+    const groups = new Map<string | number | undefined, Item[]>();
+    for (const item of items) {
+      const start = item.key.position ? formatPosition(item.key.position) : item.key.creationTimeMs;
+      if (!groups.get(start)?.push(item)) groups.set(start, [item]);
+    }
+    const runGroup = async (group: Item[]) => {
+      const [{ key, instruction }] = group as [Item];
+      if (key.creationTimeMs !== undefined) await this.#waitForCreationTime(key.id, key.creationTimeMs);
+      const call = new Call(this.#parts, group, passesFailures);
+      await (instruction ? call.runInstructions() : call.readOutcomes());
+      if (this.sender.client.options.commitment === "finalized" && group.some(({ outcome }) => outcome))
+        await this.#waitUntilFinalized(call.slot);
+    };
+    await Promise.all([...groups.values()].map(runGroup));
+  }
+
+  /** Once a confirmed block has reached it, every record of the id has that time or a later one. */
+  async #waitForCreationTime(id: string, creationTimeMs: number): Promise<void> {
+    const { chainState } = this.#parts.rounds;
+    const deadline = performance.now() + this.sender.client.options.outcomeTimeoutMs;
+    for (let { timeMs } = await chainState.getValue(); timeMs < creationTimeMs;) {
+      if (performance.now() >= deadline)
+        throw new PaymentUnresolvedError(id, "no block has reached its creation time");
+      await sleep(POLL_INTERVAL_MS);
+      ({ timeMs } = await chainState.getValue(0));
+      if (creationTimeMs > timeMs + CREATION_TOLERANCE_MS)
+        throw new InputError(
+          `key.creationTimeMs is ${creationTimeMs}, expected at most the block time ${timeMs}`,
+        );
+    }
+  }
+
+  /** The calls of one slot share a read. */
+  #waitUntilFinalized(slot: number): Promise<unknown> {
+    const read =
+      this.#finalityReads.get(slot) ??
+      this.#callMethod("getSlot", { commitment: "finalized", minContextSlot: slot }).finally(() =>
+        this.#finalityReads.delete(slot),
+      );
+    this.#finalityReads.set(slot, read);
+    return read;
+  }
+}
