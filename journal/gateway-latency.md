@@ -41,8 +41,19 @@ On 50 machines at 100,000 tx/s, each row is one run of 15 s, and a range spans t
 
 Early outcomes had the lower p99 on all ten hosts, by 7 to 43 ms on the nine without misses, although those runs also differ in the copies. The worst site misses the target of 95 ms.
 
+## A gateway whose executors lag
+
+On those machines, a gateway with stolen cores refused up to 30,000 transactions. Its forwarding limit took its own lag for a queue at the validators, and its early outcomes stopped at a lag of 64 blocks.
+Now the limit counts from the latest received block, and the queue holds about 220 blocks, or at worst 900 MiB. A gateway that has forwarded over a quarter of the chain's transactions still counts its lag, because its refusals then reduce it.
+
+One gateway had a fifth of 90,000 tx/s, and its auditor's thread was starved three times for 1 s, on a host with a load average of 44 to 60:
+
+| Two alternating runs | Refused, of 231,010 | p99 in ms | p99 of the validator's own clients |
+| --- | --- | --- | --- |
+| Before | 22,909 and 31,730 | Over 4,000, counting refusals | 47 and 209 |
+| After | **0 and 0** | 58 and 119 | 47 and 94 |
+
 ## Open
 
-- The follower's queues hold 64 blocks, so early outcomes stop once the executors lag by that many.
-- The forwarding limit follows the gateway's own execution, although the validators' reports are earlier.
+- A gateway that lags by over 2 s is `catching_up` and refuses transactions. A third of them were at 200,000 national tx/s.
 - A gateway could collect votes itself, and so save its source's hop.

@@ -74,4 +74,7 @@ Now a gateway refuses every transaction behind a missing nonce while its source 
 The last two runs offered 150,000 tx/s to a gateway with `core_count = 3`, on a host with a load average of 90 to 150. They missed the other targets: the refusals' p99 was 0.2 to 5.8 s, and the light clients' 0.15 to 3.3 s.
 
 On a quiet machine without IFMA, a gateway of 8 cores was offered 200,000 tx/s by six clients that do not retry. It admitted 108,000 to 133,000 at 55 to 59 µs each, against 102,000 to 145,000 before.
-Refusals had a p99 of 300 to 400 ms in the first two seconds, and then of 85 to 100. The gateway still verifies each signature that it admits once more when it executes the block.
+Refusals had a p99 of 300 to 400 ms in the first two seconds, and then of 85 to 100. With IFMA and 8 pinned cores it admitted 168,000 to 183,000 at 31 µs, with a light clients' p99 of 45 to 68 ms, and refusals in 54 to 62 ms from the fourth second. A second run on a contended host had 23,000 to 98,000.
+The gateway still verifies each signature that it admits once more when it executes the block.
+
+Without its rate limit, beside 20,000 tx/s with a p99 of 18 and 21 ms, `payment-flood` raised that to 47 and 38, `many-wallets` to 34 and 36, and `nonce-gap` to 17 and 22. So a flood can still more than double it.

@@ -29,3 +29,10 @@ The setup is that of [the outcomes' measurement](gateway-latency.md#results). Th
 The copies had the lower p99 in all six pairs, three times by under 3 ms, and fewer hedged transactions. So streams send them by default. No transaction was missed when gateways were killed.
 
 `submitAndWait`, and with it `Wallet`, only hedges.
+
+On 50 machines with the national load at 100,000 tx/s, the copies lowered the hedged transactions from 6.7% to 1.5%, and cost a gateway about half a core. Those two runs also [differ in early outcomes](gateway-latency.md#results), so they show no gain in latency.
+
+## The hedge burst follows a client's rate
+
+Each router could send 8,192 copies at once. On 50 machines, 320 clients spent 2.6M in the first seconds, which scattered their nonces over the lanes, and 170,000 tx/s collapsed to 110,000.
+The burst is now the busiest recent 250 ms of the router's own submissions, from 64 to 8,192. `overloaded` causes no hedge while most of the preferred nodes refuse. This was not measured on its own.
