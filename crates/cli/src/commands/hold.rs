@@ -159,10 +159,11 @@ async fn find_verified_hold<'a>(
 
 impl ResolvedHold<'_> {
     /// Returns the amount in the proven receipt that placed the hold. A capture of less would release the rest.
-    async fn prove_amount(&self, client: &Client) -> anyhow::Result<u64> {
+    /// `source` has reported the hold, and `client` has all listed nodes.
+    async fn prove_amount(&self, source: &Client, client: &Client) -> anyhow::Result<u64> {
         let HoldInfo { from, hold_id, amount, .. } = self.hold;
         let options = ReadOptions::CONFIRMED.with_min_slot(self.slot);
-        let placement = client.prove_hold_placement(&self.hold, options).await;
+        let placement = source.prove_hold_placement(&self.hold, options).await;
         let (leg, _) =
             placement.with_context(|| format!("cannot prove the amount of hold {hold_id}; pass --amount"))?;
         ensure!(
@@ -268,7 +269,7 @@ pub fn run_command(Arguments { command, network }: Arguments, output: OutputForm
                         find_verified_hold(client, &sender, payer, sender.wallet.get_id(), hold.id).await?;
                     let amount = match &amount {
                         Some(text) => parse_positive_amount(text, found.asset)?,
-                        None => found.prove_amount(sender.get_client()).await?,
+                        None => found.prove_amount(client, sender.get_client()).await?,
                     };
                     build_capture(client, &found.hold, amount, keep_remainder).await
                 };

@@ -166,8 +166,9 @@ impl Wallet {
             let start = search.get_end();
             let method = GetPaymentRecords { wallet: self.id, first_index: start.index, limit: None };
             let page = self.client.read_payment_records(method).await;
-            let is_beyond_end =
-                page.as_ref().is_err_and(|error| error.get_code() == Some(ErrorCode::InvalidParams));
+            let is_beyond_end = page.as_ref().is_err_and(|error| {
+                matches!(error.get_code(), Some(ErrorCode::InvalidParams | ErrorCode::NotFound))
+            });
             require!(!is_beyond_end, "the payment log has no index {}", start.index);
             let Response { context, value: page } = page?;
             require!(
