@@ -226,6 +226,7 @@ fn assert_persistent_bugs_halt(padding_count: usize) {
         }
 
         assert!(test.execute_block(&expected).is_empty(), "{kind}: a halted guard executes nothing");
+        assert!(test.base.wait_for_next_height(Duration::ZERO), "{kind}: a halted guard blocks no committer");
         test.assert_tip(&parent);
         TestGuard::start(&parent).assert_executes(&expected);
     }
