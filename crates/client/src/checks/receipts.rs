@@ -200,11 +200,12 @@ fn matches_payment_ids(body: &TransactionBody, code: Code, events: &[EventInfo])
     let mut records =
         events.iter().filter(|event| matches!(event, EventInfo::PaymentRecorded { .. })).peekable();
     let ids = body.get_identity().iter_ids().zip(body.list_terms_hashes());
+    let failures = Vec::from_iter(events.iter().filter_map(|event| match *event {
+        EventInfo::PaymentFailed { index, code } => Some((usize::from(index), code)),
+        _ => None,
+    }));
     let are_matched = ids.enumerate().all(|(position, (id, terms))| {
-        let failure = events.iter().find_map(|event| match *event {
-            EventInfo::PaymentFailed { index, code } if usize::from(index) == position => Some(code),
-            _ => None,
-        });
+        let failure = failures.iter().find(|(index, _)| *index == position).map(|(_, code)| *code);
         let is_success = code == Code::Applied && failure.is_none();
         let expected_code = match body.instruction {
             Instruction::CancelPayments if is_success => Code::PaymentCancelled,
