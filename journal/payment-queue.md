@@ -1,5 +1,7 @@
 # The payment queue
 
+This is the design of release 0.5.0. [Payment ids](payment-clients.md) replaced it.
+
 Four workers on one wallet had 1,392 superseded transactions for 1,049 payments, and a search before each payment made 279 duplicates in 10,000.
 The ledger keeps no idempotency keys, so a bank's payment id needs a store outside it.
 

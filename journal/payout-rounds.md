@@ -1,5 +1,7 @@
 # Payouts beside other payers, in batches, and by id
 
+This is the design of release 0.5.0. [Payment ids](payment-clients.md) replaced it.
+
 Beside a program that sent one payment after another from its wallet, a payout paid 0 of 1,000 rows in four runs. It signed its first row at the nonce of the state that it had searched, and the program always consumed that nonce during the search.
 It also signed one transfer per row, and could tell rows apart only by heuristics.
 

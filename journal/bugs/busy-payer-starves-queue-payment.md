@@ -1,5 +1,7 @@
 # A busy payer supersedes every round of a queued payment
 
+**Closed.** [Payment ids](../payment-clients.md) replaced the code that this page describes, including what it calls open. `busy_payer_with_the_ids_of_the_rows_neither_repeats_nor_delays_them` tests the replacement.
+
 **Found by** a model tester of the queue, in both languages. It is open.
 
 **Symptom.** Another payer sends 300 transactions per second, and the worker has a round-trip time of 100 ms. The barrier executes, but one payment is superseded 44 times (Python: 25) in 90 s, and applies only once that payer stops. Meanwhile the checkpoint stands still, `last_error` is empty, and the store gains 63 superseded `noop`s per round. At 50 transactions per second, the payment applies. The host was heavily loaded.

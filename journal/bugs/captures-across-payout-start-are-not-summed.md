@@ -1,6 +1,6 @@
 # A payout does not sum the captures before and during its run
 
-**Open.**
+**Closed.** [Payment ids](../payment-clients.md) replaced the code that this page describes, including what it calls open. `hold_stops_a_row_only_by_its_id_whatever_a_node_says_about_holds` tests the replacement.
 
 **Found by** a model tester of payouts, on four correct validators, in 2 of 2 runs. Release 0.4.0 has it too.
 

@@ -1,5 +1,7 @@
 # One node's false record of a hold stopped a payout
 
+**Closed.** [Payment ids](../payment-clients.md) replaced the code that this page describes, including what it calls open. `hold_stops_a_row_only_by_its_id_whatever_a_node_says_about_holds` tests the replacement.
+
 **Found by** a model tester of the commands.
 
 **Symptom.** The payer has a captured hold for a row's recipient, with another payment id. One of four validators returns a false record for that hold's nonce. The payout refuses the row, and calls the hold's reference pruned. Nothing is paid wrongly.

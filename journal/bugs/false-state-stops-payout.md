@@ -1,5 +1,7 @@
 # One lying node stopped a payout beside correct ones
 
+**Closed.** [Payment ids](../payment-clients.md) replaced the code that this page describes, including what it calls open. `hold_stops_a_row_only_by_its_id_whatever_a_node_says_about_holds` tests the replacement.
+
 **Found by** `python/tests/test_altered_replies.py`, and by model testers of the commands.
 
 | Lie | Effect | Fix |

@@ -1,4 +1,6 @@
-# Open: the rerun of a lost row counts as a later transfer's repetition
+# The rerun of a lost row counts as a later transfer's repetition
+
+**Closed.** [Payment ids](../payment-clients.md) replaced the code that this page describes, including what it calls open. `reruns_after_recoveries_pay_exactly_the_lost_ids` tests the replacement.
 
 - **Found by** a model tester of recent fixes. It is a regression of [eae88014](resolve-ignores-payout-rows.md).
 - **Symptom.** A payout pays a row, and a second, equal payment by `transfer` is killed or refused. A recovery loses both, and the payout's rerun pays its row. `resolve` then says "do not pay again", so one of two payments is made.

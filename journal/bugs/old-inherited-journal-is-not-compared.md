@@ -1,5 +1,7 @@
 # A payout's journal that release 0.4.0 has inherited was never compared
 
+**Closed.** [Payment ids](../payment-clients.md) replaced the code that this page describes, including what it calls open. `reruns_after_recoveries_pay_exactly_the_lost_ids` tests the replacement.
+
 **Found by** a model tester of the clients.
 
 **Symptom.** A payout of 0.4.0 is killed, another program repeats two paid rows, and the chain is recovered. Release 0.4.0 then inherits the journal, with `payout --dry-run`. After the upgrade, the rerun succeeds without a report or a warning. If the new release inherits that journal, it reports both rows.

@@ -1,5 +1,7 @@
 # `resolve ID` ignores a payout that has ended
 
+**Closed.** [Payment ids](../payment-clients.md) replaced the code that this page describes, including what it calls open. `transfer_and_row_with_one_id_pay_once_after_any_interruption` tests the replacement.
+
 **Found by** a model tester of [the comparison with payouts' rows](resolve-ignores-payout-rows.md). It is open, and release 0.4.0 has it too.
 
 **Symptom.** In both cases, `mesa resolve ID` says "will never apply" and names no payout, which permits a second payment.

@@ -1,5 +1,7 @@
 # A resolved transfer's journal blocked equal transfers
 
+**Closed.** [Payment ids](../payment-clients.md) replaced the code that this page describes, including what it calls open. `transfer_and_row_with_one_id_pay_once_after_any_interruption` tests the replacement.
+
 - **Found by** a model tester of recent fixes. It was a regression of [eae88014](resolve-ignores-payout-rows.md), and never released.
 - **Symptom.** After `resolve` had named a payout, an equal transfer was refused on a pruned gateway, or without the old archive after a recovery. The advised `mesa resolve ID` did not end the refusal.
 - **Cause.** The journal became unproven although its ending was proven, so each equal transfer needed that proof again.

@@ -1,5 +1,7 @@
 # A second recovery ends a postponed comparison
 
+**Closed.** [Payment ids](../payment-clients.md) replaced the code that this page describes, including what it calls open. `reruns_after_recoveries_pay_exactly_the_lost_ids` tests the replacement.
+
 **Found by** a model tester of payouts. It is open, and its false report is fixed. Neither changes a payment.
 
 **Symptoms.** After a recovery, a payout runs without the old archive, which [postpones the comparison](archive-outage-ends-payout-comparison.md) of its inherited rows. A second recovery follows.

@@ -1,5 +1,7 @@
 # On a slow link, a payout exceeds the fees that it has checked
 
+**Closed.** [Payment ids](../payment-clients.md) replaced the code that this page describes, including what it calls open. `costs_are_those_of_the_dry_run_on_a_slow_link` tests the replacement.
+
 **Open. Found by** a model tester of payouts.
 
 **Symptom.** `--dry-run` stated 3.90 USD for 2,000 batched rows, and the wallet had exactly that. With 3 s per submission, the payout stopped with `fee_unaffordable` after 1,924 rows. Without the delay it paid all rows.
