@@ -22,12 +22,33 @@ A taker that pays from accounts still joins its market to the payments' componen
 
 ## Hashing
 
-`ForestUpdate` hashes each level of about 100 books' trees together, so all SIMD lanes are used, and stores no level above a tree's last branch. The markets' two leaves are hashed in the same task.
+`ForestUpdate` hashes each level of 50 to 100 books' trees together, so all SIMD lanes are used, and stores no level above a tree's last branch. The markets' two leaves are hashed in the same task.
 The guard's comparison searched a list for each market's tables, which was quadratic, and now uses a map.
 
 ## Measurements
 
-On a quiet AMD EPYC without AVX-512, with blocks of 2,000, one thread took 2,961, 3,510 and 3,318 ns per transaction to run and hash, and four took 1,449, 1,424 and 1,591.
+`cargo run --release -p mesa-differential --example benchmark -- --wallets 100000 --accounts 666666 --markets 1000 --workload many-markets --rate 125000 --block-size 2000 executor --threads 1,4`.
+Cells are the median ns per transaction of three alternating runs. The quiet machine is an AMD EPYC without AVX-512. The other has AVX-512, a load average of about 20, and builds without LTO.
+
+| Change | Machine | Stage | Before | After |
+| --- | --- | --- | --- | --- |
+| Hashing the books together | Shared | Hashing, one thread | 4,073, 3,536, 3,873 | 1,205, 1,566, 1,380 |
+| The first pass | Quiet | Running, four threads | 1,574, 2,204, 1,650 (the serial loop) | 604, 593, 671 |
+| Prefetching a group's books, one level of pointers at a time | Quiet | Running, one thread | 1,306, 1,602, 1,488 | 1,223, 1,469, 1,395 |
+
+**Wrong guess:** that cache misses were most of a requote's time. The prefetch gains 6 to 8% of that stage on one thread, and nothing measurable on four. The profile is flat.
+
+With all changes, on the quiet machine, the default schedules every block. Running and hashing, with the change lists, take **2,778, 3,243 and 3,053 on one thread, and 1,345, 1,475 and 1,271 on four**: 2.1 to 2.4 times as fast, for 31 to 57% more CPU time.
+On 40 validators under `national`, the `executor` threads fell from 4.6 µs per transaction to 3.0, although they now read through the base table. That is one profile of each build, at about 150,000 and 170,000 tx/s.
+
+`mesa bench --local 4 --workload many-markets --rate 125000 --seconds 8 --clients 32 --check skip` on the quiet machine's 32 vCPUs, where the signature checks and admission take over a third of the CPU time:
+
+| Build | Refused | p50, ms | Unaffected payments' p99, ms |
+| --- | --- | --- | --- |
+| [Before](first-measurement-after-segments.md), with one client | 7%, 17%, 8% | 91, 153, 109 | Over 1% refused |
+| Now | 0, 8%, 5% | 118, 133, 150 | 290, 304, 275 |
+
+**That misses 150 ms.** The bursts offer 375,000 tx/s, of which 76 to 92 ms wait for execution on a machine without idle cores. It was not run on 40 machines.
 
 ## Payers pass makers under overload
 
@@ -43,3 +64,4 @@ In the simulator, seven validators are offered twice their capacity in cancels, 
 | Also, makers' backlogs do not congest the lane | 0 | 0 |
 
 The throughput is the same within 1%. One payer passes the makers with at most a sixth of a block, so a flooding wallet cannot take their share.
+Ending the payers' scan at half of the block, instead of three quarters, refused 61 and 580 again, because makers with few pending entries fill that half. The omission detector therefore expects a lane's share of a quarter of a throttled block.
