@@ -74,4 +74,4 @@ An old payout's name was its path, and the new command needs `--id`, so a user w
 
 ## The migration's guard
 
-No program can find a store or a journal on another machine. So on a chain that began below version 7, a used wallet pays no name until its log has a marker id. The log's mere existence was the first idea, but an interrupted import would then pass. A successor's genesis does not show the first chain's version, so there the guard is off, and the manual requires repeating the import.
+No program can find a store or a journal on another machine. So on a chain that began below version 7, a used wallet pays no name until its log has a marker id. A wallet whose first transaction followed the activation was exempt at first, but 0.5.0 also pays under version 7, and a tester's payout was paid twice. The log's mere existence was the first idea, but an interrupted import would then pass. A successor's genesis does not show the first chain's version, so there the guard is off, and the manual requires repeating the import.

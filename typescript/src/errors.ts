@@ -107,7 +107,7 @@ export class MigrationRequiredError extends MesaError {
 
   constructor(wallet: number) {
     super(
-      `wallet ${wallet} was used before rules version 7; import its queue stores and payout journals with \`mesa migrate\`, and then run \`mesa migrate --finish\` (docs/upgrading-payers.md)`,
+      `wallet ${wallet} may have paid this id with release 0.5.0 or earlier; import its queue stores and the payout journals of every machine with \`mesa migrate\`, and then run \`mesa migrate --finish\` (docs/upgrading-payers.md)`,
     );
   }
 }

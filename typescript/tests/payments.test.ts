@@ -194,10 +194,10 @@ test("a wallet of an earlier rules version waits for its migration", async (cont
   await assert.rejects(alice.submitPayment("a", payment), { name: "MigrationRequiredError" });
   await assert.rejects(alice.cancelPayment("a"), /mesa migrate --finish/);
   assert.ok((await alice.submitPayment(await alice.generatePaymentKey(), payment)).isApplied);
-  // These wallets have sent nothing before the activation.
+  // Release 0.5.0 may use a wallet nonce after the activation, too.
   await carol.sendPayment(payment);
-  for (const wallet of [bob, carol])
-    assert.equal((await wallet.cancelPayment("a")).code, "payment_cancelled");
+  await assert.rejects(carol.cancelPayment("a"), { name: "MigrationRequiredError" });
+  assert.equal((await bob.cancelPayment("a")).code, "payment_cancelled");
   await cluster.runCommand("migrate", "--key", "alice", "--finish");
   assert.ok((await alice.submitPayment("a", payment)).isApplied);
   assert.equal(await readPaidAmount(), 4);

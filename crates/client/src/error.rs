@@ -54,7 +54,8 @@ pub enum ClientError {
     PaymentIdsUnsupported { rules_version: u8 },
     #[error(
         "wallet {wallet} may have paid this id through a queue or a payout of release 0.5.0 or earlier, so nothing was \
-         sent; run `mesa migrate --finish` with its key, and with --queue for each of its queue stores (docs/upgrading-payers.md)"
+         sent; run `mesa migrate` on every machine that has made its payouts, and with --queue for each of its queue \
+         stores, and only then `mesa migrate --finish` (docs/upgrading-payers.md)"
     )]
     MigrationRequired { wallet: WalletId },
     #[error("the reservation of the wallet's payment log failed with {}", format_code(.0))]

@@ -2,21 +2,20 @@
 //
 // The ledger enforces that, so every call may be repeated at any point.
 import { bytesToHex, randomBytes } from "@noble/hashes/utils.js";
-import { base64 } from "@scure/base";
 import {
   InputError,
   MigrationRequiredError,
   PaymentIdsUnsupportedError,
   PaymentUnresolvedError,
 } from "../errors.js";
-import type { Status, TransactionRecord, WalletInfo } from "../schema.js";
+import type { Status, WalletInfo } from "../schema.js";
 import { SharedRead } from "../shared-read.js";
 import { Call, type Item, type PayerParts } from "./calls.js";
 import { HEADER_MS, PaymentLog } from "./capacity.js";
 import { hashId, ID_BYTES, type PaymentKey, type PaymentOutcome } from "./keys.js";
 import { FIRST_POSITION, formatPosition } from "./positions.js";
 import { Rounds, sleep, type Sender } from "./rounds.js";
-import { isHistoryGap, RecordReader } from "./search.js";
+import { RecordReader } from "./search.js";
 
 const PAYMENT_ID_RULES_VERSION = 7;
 const CREATION_TOLERANCE_MS = 5000;
@@ -66,33 +65,9 @@ export class Payer {
       (info: WalletInfo) => info.nonce,
       "confirmed",
     );
-    if (nonce !== 0 && !(await this.#hasStartedAfterActivation())) throw new MigrationRequiredError(wallet);
+    // Earlier releases use wallet nonces, also after the activation.
+    if (nonce !== 0) throw new MigrationRequiredError(wallet);
     await new Call(this.#parts, [{ key: { id }, instruction: MARKER_IMPORT }], true).runInstructions();
-  }
-
-  /** Whether the block of the wallet's first transaction is stored, and has payment ids. */
-  async #hasStartedAfterActivation(): Promise<boolean> {
-    const { client, id: wallet } = this.sender;
-    try {
-      const getHeight = (record: TransactionRecord) => record.height;
-      const { value: firstHeight } = await client.readValue(
-        "getTransactionByNonce",
-        { wallet, nonce: 0 },
-        getHeight,
-        "confirmed",
-      );
-      const getVersion = ([header]: [string]) => base64.decode(header)[0] ?? 0;
-      const { value } = await client.readValue(
-        "getHeaders",
-        { firstHeight, limit: 1 },
-        getVersion,
-        "confirmed",
-      );
-      return value >= PAYMENT_ID_RULES_VERSION;
-    } catch (error) {
-      if (isHistoryGap(error)) return false;
-      throw error;
-    }
   }
 
   async generateKey(): Promise<PaymentKey> {

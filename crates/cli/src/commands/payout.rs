@@ -13,7 +13,7 @@ use crate::payout::accounts::{Accounts, check_funds};
 use crate::payout::file_arguments::FileArguments;
 use crate::payout::manifest::{Confirmations, MAX_MANIFEST_TRANSACTIONS, Manifest};
 use crate::payout::payment_ids::{IdScheme, check_identifiers, derive_row_keys};
-use crate::payout::results::{Summary, clear_results, sum_rows, write_results};
+use crate::payout::results::{Summary, clear_results, has_old_paid_rows, sum_rows, write_results};
 use crate::payout::sheet::{Payment, Row, report_line_errors};
 use crate::wallet::arguments::parse_reference;
 use crate::wallet::network::NetworkArguments;
@@ -81,7 +81,9 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         // A link shares the result file of its target.
         let result_path =
             if arguments.file.is_symlink() { &path } else { &arguments.file }.with_extension("result.csv");
-        if arguments.id.is_some() && !arguments.dry_run {
+        // It may be the only sign of a journal on another machine.
+        let has_old_results = has_old_paid_rows(&result_path);
+        if arguments.id.is_some() && !arguments.dry_run && !has_old_results {
             clear_results(&result_path)?;
         }
         let text = arguments.encoding.read_text(&arguments.file);
@@ -112,6 +114,16 @@ pub fn run_command(arguments: Arguments, output: OutputFormat) -> anyhow::Result
         let manifest = Manifest::read(&sender.wallet, name, &rows, arguments.confirmations).await?;
         if manifest.is_new && !arguments.dry_run {
             sender.wallet.check_migration().await?;
+        }
+        ensure!(
+            !(manifest.is_new && has_old_results) || arguments.confirmations.pay_again,
+            "{} has rows that an earlier release has paid, and no journal of payout {name} is imported, so nothing \
+             was sent; run `mesa migrate` on the machine that paid them, or remove that result file if this payout \
+             is a new one",
+            result_path.display()
+        );
+        if has_old_results && !arguments.dry_run {
+            clear_results(&result_path)?;
         }
         let keys = derive_row_keys(&rows, name, manifest.scheme)?;
         let outcomes = match manifest.is_new && manifest.scheme == IdScheme::Payee {

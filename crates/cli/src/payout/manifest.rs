@@ -43,7 +43,7 @@ pub struct Confirmations {
     amend: bool,
     /// Confirm that the rows are new payments, although another payout has had equal ones.
     #[arg(long)]
-    pay_again: bool,
+    pub pay_again: bool,
 }
 
 pub struct Manifest<'a> {

@@ -141,6 +141,15 @@ pub fn write_results(
     write_rows(path, rows.iter().zip(keys).zip(outcomes).map(build_row))
 }
 
+/// Whether `path` is a result file of release 0.5.0 or earlier with a paid row. Those have no `log_id` column.
+pub fn has_old_paid_rows(path: &Path) -> bool {
+    let Ok(mut reader) = csv::Reader::from_path(path) else { return false };
+    let columns = reader.headers().cloned().unwrap_or_default();
+    let Some(status_index) = columns.iter().position(|name| name == "status") else { return false };
+    !columns.iter().any(|name| name == "log_id")
+        && reader.records().flatten().any(|record| record.get(status_index) == Some("paid"))
+}
+
 /// Replaces an existing result file, which may be another payout's. Its one row keeps a check that all rows are paid
 /// from passing.
 pub fn clear_results(path: &Path) -> anyhow::Result<()> {

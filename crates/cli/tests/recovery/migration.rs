@@ -108,6 +108,19 @@ fn payouts_of_release_0_5_0_continue_without_paying_a_row_again() {
     assert_eq!(read_balance(&fixture, "carol"), "999745.00");
 }
 
+#[test]
+fn old_result_file_stops_a_payout_whose_journal_is_not_imported() {
+    let fixture = start_upgraded_network();
+    let command = "payout suppliers.csv --id suppliers --expect-total 24 --state-dir other";
+    assert_failure(&fixture, "carol", command, "on every machine");
+    run_json(&fixture, "carol", "migrate --finish --state-dir other", 0);
+    for _ in 0..2 {
+        assert_failure(&fixture, "carol", command, "on the machine that paid them");
+    }
+    run_json(&fixture, "carol", "migrate", 0);
+    assert_eq!(run_json(&fixture, "carol", command, 3)["already_paid"], 2);
+}
+
 /// The first release kept the journal beside the file. This one has the transactions of a later release's journal.
 #[test]
 fn journal_of_version_1_is_imported_without_its_torn_last_line() {
@@ -196,9 +209,10 @@ fn queue_stores_of_release_0_5_0_stop_and_pay_no_id_again() {
         assert_failure(&fixture, "alice", &format_transfer(&format!("{name}-failed"), 1), "is cancelled");
     }
     assert_eq!(read_balance(&fixture, "alice"), "999999.79");
-    // Bob has sent nothing before the activation, and the operator only afterwards.
+    // Bob has used no wallet nonce. Release 0.5.0 may have used the operator's, even after the activation.
     run_json(&fixture, "operator", "transfer --to 3 --amount 1", 0);
-    for wallet in ["bob", "operator"] {
-        run_json(&fixture, wallet, "transfer --to 3 --amount 1 --payment-id first", 0);
-    }
+    let transfer = "transfer --to 3 --amount 1 --payment-id first";
+    assert_failure(&fixture, "operator", transfer, "`mesa migrate --finish`");
+    assert_failure(&fixture, "operator", "payment status first", "`mesa migrate --finish`");
+    run_json(&fixture, "bob", transfer, 0);
 }

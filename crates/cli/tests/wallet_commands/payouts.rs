@@ -39,7 +39,11 @@ pub fn interrupt_submission(shell: &Shell, arguments: &str, submission_count: us
     let mut child =
         shell.build_command(&format!("{arguments} --trust-node --rpc {}", proxy.address)).spawn().unwrap();
     while proxy.list_parameters("submitAndWait").len() < submission_count {
-        assert_eq!(child.try_wait().unwrap(), None);
+        assert_eq!(
+            child.try_wait().unwrap(),
+            None,
+            "mesa {arguments} has ended before submission {submission_count}"
+        );
         std::thread::sleep(std::time::Duration::from_millis(5));
     }
     child.kill().unwrap();
@@ -53,13 +57,16 @@ fn payout_pays_each_row_once_through_kills_and_a_failover() {
     write_invoices(&shell, "pay.csv", ROW_COUNT);
     // The runs reach the reservation, each record of the manifest, and the first rounds of rows.
     for (submission_count, is_delivered) in
-        [(1, true), (1, true), (1, false), (1, true), (3, true), (1, false)]
+        [(1, true), (1, true), (1, false), (1, true), (1, false), (3, true)]
     {
         let command = format!("payout pay.csv --key alice --state-dir state-{}", rand::random::<u64>());
         interrupt_submission(&shell, &command, submission_count, is_delivered);
     }
     shell.cluster.kill_validator(0).unwrap();
-    let summary = shell.run_json("payout pay.csv --key alice");
+    // The proxy may have delivered every concurrent round of the last run.
+    let output = shell.build_command("payout pay.csv --key alice --output json").output().unwrap();
+    assert!(matches!(output.status.code(), Some(0 | 3)), "{}", String::from_utf8_lossy(&output.stderr));
+    let summary: Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!(
         summary["paid"].as_u64().unwrap() + summary["already_paid"].as_u64().unwrap(),
         ROW_COUNT as u64

@@ -166,43 +166,48 @@ impl Wallet {
 
     /// Fails with [`ClientError::MigrationRequired`] if an earlier release may have paid ids that the log lacks.
     pub async fn check_migration(&self) -> Result<(), ClientError> {
-        self.check_payment_support().await?;
-        let initial_version = self.client.get_genesis().genesis.get_initial_rules_version();
-        if initial_version >= PAYMENT_ID_RULES_VERSION {
-            return Ok(());
-        }
-        let check_marker = || async {
-            // A log evicts only after a migration has let it grow to its limit.
-            if let Some(header) = self.read_log_header(HEADER_LIFETIME).await?
-                && (header.first.index > 0
-                    || self.look_up_ids(&[get_migration_id()]).await?.0[0].record.is_some())
-            {
-                return Ok(());
-            }
-            match self.read_wallet_nonce().await? == 0
-                || self.has_started_after_activation().await == Some(true)
-            {
+        let write_marker = || async {
+            match self.needs_marker().await? {
                 true => self.finish_migration().await,
-                false => Err(ClientError::MigrationRequired { wallet: self.id }),
+                false => Ok(()),
             }
         };
-        self.payments.is_migrated.get_or_try_init(check_marker).boxed().await.copied()
+        self.payments.is_migrated.get_or_try_init(write_marker).boxed().await.copied()
+    }
+
+    /// Like [`Self::check_migration`], but sends nothing. It returns true for an unused wallet without the marker.
+    async fn needs_marker(&self) -> Result<bool, ClientError> {
+        self.check_payment_support().await?;
+        if self.client.get_genesis().genesis.get_initial_rules_version() >= PAYMENT_ID_RULES_VERSION {
+            return Ok(false);
+        }
+        // A log evicts only after a migration has let it grow to its limit.
+        if let Some(header) = self.read_log_header(HEADER_LIFETIME).await?
+            && (header.first.index > 0
+                || self.look_up_ids(&[get_migration_id()]).await?.0[0].record.is_some())
+        {
+            return Ok(false);
+        }
+        // Earlier releases use wallet nonces, also after the activation.
+        match self.read_wallet_nonce().await? {
+            0 => Ok(true),
+            _ => Err(ClientError::MigrationRequired { wallet: self.id }),
+        }
     }
 
     /// A key with a position is newer than the log, so no earlier release has paid it.
-    async fn check_chosen_keys(&self, keys: &[PaymentKey]) -> Result<(), ClientError> {
+    fn needs_migration_check(&self, keys: &[PaymentKey]) -> bool {
         let is_new = |key: &PaymentKey| matches!(key.start, LogStart::Position(_));
-        match self.payments.options.is_migrated || keys.iter().all(is_new) {
-            true => Ok(()),
-            false => self.check_migration().await,
-        }
+        !(self.payments.options.is_migrated
+            || self.payments.is_migrated.initialized()
+            || keys.iter().all(is_new))
     }
 
-    /// Whether the block of the wallet's first transaction has payment ids. It is `None` if that block is pruned.
-    async fn has_started_after_activation(&self) -> Option<bool> {
-        let (client, options) = (&self.client, ReadOptions::CONFIRMED);
-        let height = client.get_verified_nonce_receipt(self.id, 0, options).await.ok()?.context.height;
-        Some(client.read_header(height, options).await.ok()??.rules_version >= PAYMENT_ID_RULES_VERSION)
+    async fn check_chosen_keys(&self, keys: &[PaymentKey]) -> Result<(), ClientError> {
+        match self.needs_migration_check(keys) {
+            true => self.check_migration().await,
+            false => Ok(()),
+        }
     }
 
     /// Records in the log that every queue store and payout journal of this wallet is imported.
@@ -325,6 +330,10 @@ impl Wallet {
         keys: &[PaymentKey],
         commitment: Commitment,
     ) -> Result<Vec<Option<PaymentOutcome>>, ClientError> {
+        // An id that an earlier release has paid would be reported as unused.
+        if self.needs_migration_check(keys) && !self.needs_marker().boxed().await? {
+            self.payments.is_migrated.set(()).ok();
+        }
         let endpoints = self.client.get_endpoints();
         for _ in 1..endpoints.get_count() {
             match self.run_calls(keys, None, false, commitment).boxed().await {
