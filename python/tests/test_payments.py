@@ -169,6 +169,14 @@ async def test_concurrent_calls_share_full_batches_and_grow_the_log(
     assert await read_paid_amount(client) == 5000 and (await read_log(client)).first.index == 0
 
 
+async def test_calls_that_wait_for_a_scan_share_batches(cluster: Cluster, client: Client) -> None:
+    wallet = await start_worker(cluster, client, PaymentOptions(max_log_records=1024))
+    outcomes = await asyncio.gather(
+        *(wallet.submit_payment(*item, "confirmed") for item in list_payments(4000))
+    )
+    assert await read_paid_amount(client) == 4000 and len({item.transaction_id for item in outcomes}) < 100
+
+
 @pytest.mark.parametrize("max_records", [0, 32])
 async def test_evicted_id_keeps_its_outcome(
     cluster: Cluster, client: Client, tmp_path: Path, max_records: int

@@ -1,6 +1,7 @@
 """Bounds the number of concurrent reads, and shares the equal ones."""
 
 import asyncio
+import functools
 import math
 import time
 from collections.abc import Callable, Coroutine, Sequence
@@ -31,13 +32,17 @@ def start_task(coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
     return task
 
 
+def _set_event(event: asyncio.Event, _: object) -> None:
+    event.set()
+
+
 class SharedRead(Generic[T]):
     """A cached value. Concurrent callers share one read, and its error."""
 
     def __init__(self, read_value: Callable[[], Coroutine[Any, Any, T]]) -> None:
         self._read_value = read_value
         self._task: asyncio.Task[T] | None = None
-        self._start_time = 0.0
+        self._start_time, self._completion = 0.0, asyncio.Event()
 
     async def get_value(self, max_age: float = math.inf) -> T:
         """Returns the result of a read that started at most `max_age` seconds before this call."""
@@ -49,9 +54,11 @@ class SharedRead(Generic[T]):
             ):
                 self._start_time = time.monotonic()
                 task = self._task = start_task(self._read_value())
+                self._completion = asyncio.Event()
+                task.add_done_callback(functools.partial(_set_event, self._completion))
             is_recent = self._start_time >= min_time
             if not task.done():
-                await asyncio.wait([task])
+                await self._completion.wait()
             if is_recent:
                 return task.result()
 

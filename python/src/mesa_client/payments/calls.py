@@ -10,7 +10,7 @@ from ..errors import InvalidResponseError, MesaError, PaymentUnresolvedError, Rp
 from ..extensions import FIRST_POSITION
 from ..failover import RETRY_DELAY_SECONDS, Endpoints
 from ..instructions import Instruction
-from ..models import ErrorData, ErrorObject, PositionInfo
+from ..models import ErrorData, ErrorObject
 from .attempts import PAYMENT_TAGS, Attempt, AttemptResult, Unproven, Unrecorded, has_other_terms
 from .capacity import HEADER_SECONDS, PaymentLog
 from .keys import PaymentKey, PaymentOptions, PaymentOutcome
@@ -39,23 +39,21 @@ class Call:
         self._ids = [key.id for key in keys]
         self._creation_time_ms = keys[0].creation_time_ms
         # The search from a start other than index 0.
-        self._own_search = Search(LogScan(keys[0].position, self._ids)) if keys[0].position else None
+        self._own_search = (
+            Search(self._reader, LogScan(keys[0].position, self._ids)) if keys[0].position else None
+        )
+        self._latest_search: Search | None = None
         self.outcomes: list[PaymentOutcome | None] = [None] * len(keys)
         self.slot = 0
         """A slot that has the record of each outcome."""
         self._must_advance, self._max_header_age = False, HEADER_SECONDS
         self._refusal_count, self._last_status = 0, "pending"
 
-    async def _discard_position(self, position: PositionInfo) -> None:
-        """Continues from index 0 after `position` has turned out not to be on the chain."""
-        search, self._own_search, self._creation_time_ms = (
-            self._own_search or self._reader.shared_search,
-            None,
-            None,
-        )
-        async with search.lock:
-            if search.scan.end == position:
-                self._reader.discard_search(search)
+    def _discard_search(self) -> None:
+        """Continues from index 0 after the latest position has turned out not to be on the chain."""
+        if self._latest_search:
+            self._reader.discard_search(self._latest_search)
+        self._own_search = self._latest_search = self._creation_time_ms = None
         self._log.header.clear_value()
 
     async def _look_up_position(self, ids: Sequence[str]) -> Findings:
@@ -80,8 +78,8 @@ class Call:
 
     async def _find_position(self, ids: Sequence[str], size: LogSize, must_advance: bool) -> Findings:
         """With `must_advance`, the position is the log's end."""
-        shared = self._reader.shared_search
         for _ in range(self._endpoints.get_count() + 1):
+            shared = self._reader.shared_search
             if (
                 not self._own_search
                 and shared.scan.end.index == 0
@@ -91,19 +89,16 @@ class Call:
                     return await self._look_up_position(ids)
                 time_ms = self._creation_time_ms
                 if time_ms is not None and (start := await self._reader.find_older_position(time_ms, size)):
-                    self._own_search = Search(LogScan(start, self._ids))
-            search = self._own_search or shared
-            async with search.lock:
-                try:
-                    return await self._reader.search_records(
-                        search, ids, self._passes_failures, must_advance or search.should_advance(size)
-                    )
-                except MesaError as error:
-                    if not error.is_contradiction:
-                        raise
-                    self._reader.discard_search(search)
-                    self._own_search = self._creation_time_ms = None
-                    self._log.header.clear_value()
+                    self._own_search = Search(self._reader, LogScan(start, self._ids))
+            search = self._latest_search = self._own_search or self._reader.shared_search
+            try:
+                return await self._reader.search_records(
+                    search, ids, self._passes_failures, must_advance or search.should_advance(size)
+                )
+            except MesaError as error:
+                if not error.is_contradiction:
+                    raise
+                self._discard_search()
         raise InvalidResponseError("no node supplies payment records that are on the chain")
 
     async def read_outcomes(self) -> None:
@@ -182,12 +177,13 @@ class Call:
                 attempts[start : start + MAX_ROUND_ATTEMPTS]
                 for start in range(0, len(sent), MAX_ROUND_ATTEMPTS)
             )
-            results = await asyncio.gather(*map(self._rounds.send_attempts, chunks))
+            replies = list(map(self._rounds.send_attempts, chunks))
+            results = [await replies[0]] if len(replies) == 1 else await asyncio.gather(*replies)
         finally:
             self._log.pending_count -= len(indexes)
-        await self._record_results(dict(zip(sent, itertools.chain(*results), strict=True)), position)
+        await self._record_results(dict(zip(sent, itertools.chain(*results), strict=True)))
 
-    async def _record_results(self, results: dict[int, AttemptResult], position: PositionInfo) -> None:
+    async def _record_results(self, results: dict[int, AttemptResult]) -> None:
         codes, refusal, is_unproven = set[str](), None, False
         for index, result in results.items():
             match result:
@@ -210,7 +206,7 @@ class Call:
         if "no_payment_log" in codes:
             self._endpoints.avoid_reporter()
         if "invalid_position" in codes:
-            await self._discard_position(position)
+            self._discard_search()
         if refusal:
             self._refusal_count, self._max_header_age = self._refusal_count + 1, 0
             if self._refusal_count >= _MAX_REFUSAL_COUNT:

@@ -119,6 +119,8 @@ class Payer:
         groups: defaultdict[object, list[int]] = defaultdict(list)
         for index, key in enumerate(keys):
             groups[key.position, key.creation_time_ms].append(index)
+        if len(groups) == 1:
+            return await self._run_call(keys, instructions, passes_failures, commitment)
         outcomes: list[PaymentOutcome | None] = [None] * len(keys)
 
         async def run_group(indexes: list[int]) -> None:

@@ -5,10 +5,10 @@ import contextlib
 import functools
 import os
 from collections.abc import Awaitable, Callable, Sequence
-from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
 
+from ..concurrency import SharedRead
 from ..confirmation import SignedReader, confirm_statement
 from ..errors import MesaError, RpcError
 from ..extensions import ID_BYTES
@@ -36,17 +36,23 @@ class Findings(NamedTuple):
     """A slot that has those records."""
 
 
-@dataclass(slots=True)
 class Search:
-    """A scan, and how much of it is known to be on the chain."""
+    """A scan, and how much of it is known to be on the chain.
 
-    scan: LogScan = field(default_factory=LogScan)
-    is_shared: bool = False
-    """Whether it started at index 0 and keeps every id, so that all calls share it."""
-    confirmed_length: int = 0
-    slot: int = 0
-    """A slot that has all records of the scan."""
-    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    Calls share its reads instead of a lock, which would admit one call per iteration of the event loop,
+    and so give each payment a round of its own.
+    """
+
+    def __init__(self, reader: "RecordReader", scan: LogScan | None = None) -> None:
+        self.scan = scan or LogScan()
+        self.is_shared = scan is None
+        """Whether it started at index 0 and keeps every id."""
+        self.is_discarded = False
+        self.confirmed_length = 0
+        self.slot = 0
+        """A slot that has all records of the scan."""
+        self.advance = SharedRead(lambda: reader._advance_search(self))
+        self.confirmation = SharedRead(lambda: reader._confirm_search(self))
 
     def should_advance(self, size: LogSize) -> bool:
         """The shared scan takes short steps once it has started, because all calls wait for it."""
@@ -88,17 +94,21 @@ async def _read_infos(
 class RecordReader:
     def __init__(self, wallet: "Wallet") -> None:
         self._wallet, self._client = wallet, wallet.client
-        self.shared_search = Search(is_shared=True)
+        self.shared_search = Search(self)
         self.timed_position: tuple[PositionInfo, int] | None = None
         """The position after a hashed record, with that record's time."""
         self._timed_lock = asyncio.Lock()
 
     def discard_search(self, search: Search) -> None:
-        """Empties `search`, and selects another node. One of them has had a forged or a lost record."""
-        if search.is_shared and (path := self._wallet.payment_options.record_cache):
-            with contextlib.suppress(OSError):
-                os.remove(path)
-        search.scan, search.confirmed_length, search.slot, self.timed_position = LogScan(), 0, 0, None
+        """Drops `search`, and selects another node. One of them has had a forged or a lost record."""
+        if search.is_discarded:
+            return
+        search.is_discarded, self.timed_position = True, None
+        if search.is_shared:
+            self.shared_search = Search(self)
+            if path := self._wallet.payment_options.record_cache:
+                with contextlib.suppress(OSError):
+                    os.remove(path)
         self._client.endpoints.avoid_endpoint(self._client.endpoints.active_index)
 
     async def _read_records(self, first_index: int, limit: int | None = None) -> Response[PaymentRecords]:
@@ -153,7 +163,7 @@ class RecordReader:
             require(
                 end != start or end.index >= end_index, f"the payment records from {start.index} are missing"
             )
-            if cache and end != start:
+            if cache and end != start and not search.is_discarded:
                 _store_records(cache, start.index, page.records)
 
     async def _confirm_position(self, position: PositionInfo, reader: SignedReader) -> bool:
@@ -170,24 +180,28 @@ class RecordReader:
             if position == page.log.end:
                 return True
 
+    async def _confirm_search(self, search: Search) -> None:
+        if (position := search.scan.end).index > search.confirmed_length:
+            confirm = functools.partial(self._confirm_position, position)
+            await confirm_statement(self._client, _SUBJECT, search.slot, confirm)
+            search.confirmed_length = position.index
+
     async def search_records(
         self, search: Search, ids: Sequence[str], passes_failures: bool, must_advance: bool
     ) -> Findings:
-        """The caller holds `search.lock`. A contradiction means that `search` or the node is wrong."""
+        """A contradiction means that `search` or the node is wrong."""
         records = [search.scan.find_outcome(item, passes_failures) for item in ids]
         # A retry may have followed a failure.
         is_settled = all(
             is_final(item, True) and item.index < search.confirmed_length for item in records if item
         )
         if must_advance or not is_settled:
-            await self._advance_search(search)
+            await search.advance.get_value(0)
             records = [search.scan.find_outcome(item, passes_failures) for item in ids]
-        position = search.scan.end
+        findings = Findings(search.scan.end, records, search.slot)
         if any(record.index >= search.confirmed_length for record in records if record):
-            confirm = functools.partial(self._confirm_position, position)
-            await confirm_statement(self._client, _SUBJECT, search.slot, confirm)
-            search.confirmed_length = position.index
-        return Findings(position, records, search.slot)
+            await search.confirmation.get_value(0)
+        return findings
 
     async def look_up_ids(self, ids: Sequence[str]) -> tuple[list[PaymentInfo], int]:
         """Returns a node's item for each of `ids`, and a slot that has them all."""
@@ -225,10 +239,17 @@ class RecordReader:
 
     async def find_older_position(self, creation_time_ms: int, size: LogSize) -> PositionInfo | None:
         """Returns the position after the last retained record that is older than `creation_time_ms`."""
-        async with self._timed_lock:
+
+        def find_cached_position() -> PositionInfo | None:
             latest = self.timed_position
-            if latest and latest[1] < creation_time_ms and not size.should_advance(latest[0].index):
-                return latest[0]
+            is_usable = latest and latest[1] < creation_time_ms and not size.should_advance(latest[0].index)
+            return latest[0] if latest and is_usable else None
+
+        if position := find_cached_position():
+            return position
+        async with self._timed_lock:
+            if position := find_cached_position():
+                return position
             low, high, position = size.first_index, size.length, None
             while low < high:
                 page = (await self._read_records(index := (low + high) // 2, 1)).value
