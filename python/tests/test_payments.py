@@ -328,14 +328,20 @@ async def test_wallet_of_an_earlier_version_waits_for_its_migration(tmp_path: Pa
             assert (await client.get_wallet(ALICE)).value.nonce == 0
             require_applied(await alice.execute_instruction(instructions.noop()))
             await activate_version(7, cluster, alice)
-            for call in alice.submit_payment("a", PAYMENT), alice.cancel_payment("a"):
+            for call in (
+                alice.submit_payment("a", PAYMENT),
+                alice.cancel_payment("a"),
+                alice.get_payment_status("a"),
+            ):
                 with pytest.raises(MigrationRequiredError, match="mesa migrate --finish"):
                     await call
             assert (await alice.submit_payment(await alice.generate_payment_key(), PAYMENT)).is_applied
-            # These wallets have sent nothing before the activation.
+            # Release 0.5.0 may use a wallet nonce after the activation, too.
             require_applied(await carol.execute_instruction(instructions.noop()))
-            for wallet in bob, carol:
-                assert (await wallet.cancel_payment("a")).code == "payment_cancelled"
+            with pytest.raises(MigrationRequiredError):
+                await carol.cancel_payment("a")
+            assert await bob.get_payment_status("a") is None
+            assert (await bob.cancel_payment("a")).code == "payment_cancelled"
             await asyncio.to_thread(run_command, cluster, "migrate --key alice --finish")
             assert (await alice.submit_payment("a", PAYMENT)).is_applied
             assert await read_paid_amount(client) == 2

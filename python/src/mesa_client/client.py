@@ -22,7 +22,6 @@ from .failover import Attempt, ClientOptions, Endpoints, split_addresses
 from .keys import SigningKey
 from .models import Commitment, Page, Response, TransactionRecord
 from .proofs import (
-    Header,
     get_state_wallet_count,
     verify_owner_proof,
     verify_signing_wallet,
@@ -797,16 +796,10 @@ class Client:
                 self._slot_reading = (time.monotonic(), slot)
         return self._extrapolate_slot(seconds)
 
-    async def _prove_header(self, transaction_id: str | None = None) -> Header:
-        """Proves the header of a transaction's block, or of a node's latest confirmed block."""
-        params = _add_options(
-            {"id": transaction_id} if transaction_id else {"account": 0}, {"commitment": "confirmed"}
-        )
-        return await self._retry_verified_read(params, self.verifier.read_header)
-
     async def _prove_block_time(self) -> tuple[int, float]:
-        """Returns a block time, and the monotonic time of its proof."""
-        return (await self._prove_header()).timestamp_ms, time.monotonic()
+        """Returns the time of a node's latest confirmed block, and the monotonic time of its proof."""
+        params = _add_options({"account": 0}, {"commitment": "confirmed"})
+        return await self._retry_verified_read(params, self.verifier.read_block_time), time.monotonic()
 
     async def estimate_deadline_after(self, seconds: float) -> int:
         """Returns the time in ms that is `seconds` after the later of the local and the block time."""

@@ -160,8 +160,9 @@ class MigrationRequiredError(MesaError):
 
     def __init__(self, wallet: int) -> None:
         super().__init__(
-            f"wallet {wallet} was used before rules version 7; import its queue stores and payout journals "
-            "with `mesa migrate`, and then run `mesa migrate --finish` (docs/upgrading-payers.md)"
+            f"wallet {wallet} may have paid this id with release 0.5.0 or earlier; import its queue stores "
+            "and the payout journals of every machine with `mesa migrate`, and then run `mesa migrate "
+            "--finish` (docs/upgrading-payers.md)"
         )
 
 

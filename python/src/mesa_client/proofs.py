@@ -3,7 +3,7 @@
 import copy
 import struct
 from collections.abc import Sequence
-from typing import NamedTuple, Self
+from typing import Self
 
 import msgspec
 
@@ -53,15 +53,8 @@ _STATE = struct.Struct("<24x36xI32s108x")
 """Selects the account table's length and root from the preimage of `state_hash`."""
 
 
-class Header(NamedTuple):
-    rules_version: int
-    timestamp_ms: int
-
-
-def decode_header(header: bytes) -> Header:
-    require_proof(len(header) == _HEADER.size, "the header has another length")
-    rules_version, *_, timestamp_ms, _ = _HEADER.unpack(header)
-    return Header(rules_version, timestamp_ms)
+def get_header_time(header: bytes) -> int:
+    return int(_HEADER.unpack(header)[5])
 
 
 def _encode_predecessor(predecessor: Predecessor) -> bytes:

@@ -11,6 +11,7 @@ from .errors import InvalidProofError, RpcError
 from .models import (
     Account,
     AccountProof,
+    Block,
     Commitment,
     Context,
     Debit,
@@ -32,8 +33,7 @@ from .models import (
 )
 from .proofs import (
     Committee,
-    Header,
-    decode_header,
+    get_header_time,
     get_state_min_fee,
     verify_account_proof,
     verify_last_confirmed,
@@ -187,30 +187,13 @@ class Verifier:
             return proof.block.header[0]
         return (await connection.call_method("getStatus", {}, Response[Status])).value.rules_version
 
-    async def read_header(self, connection: Connection, params: Mapping[str, Any]) -> Header:
-        """Returns the proven header for the `params` of `getReceiptProof` or `getAccountProof`."""
-        if "id" in params:
-            if receipt := await self._fetch_proof(
-                connection, "getReceiptProof", params, Response[ReceiptProof]
-            ):
-                await self.verify_proof(
-                    connection,
-                    lambda committee: verify_receipt_proof(committee, params["id"], receipt, "confirmed"),
-                )
-                return decode_header(receipt.block.header)
-            context = (await self.read_receipt(connection, params)).context
-        elif account := await self._fetch_proof(
-            connection, "getAccountProof", params, Response[AccountProof]
-        ):
-            await self._verify_account(connection, params, account)
-            return decode_header(account.block.header)
-        else:
-            context = (
-                await self._read_answer(connection, "getSlot", {"commitment": "confirmed"}, Response[int])
-            ).context
-        params = {"firstHeight": context.height, "limit": 1, "commitment": "confirmed"}
-        headers = await self._read_answer(connection, "getHeaders", params, Response[list[bytes]])
-        return decode_header(b"".join(headers.value))
+    async def read_block_time(self, connection: Connection, params: Mapping[str, Any]) -> int:
+        """Returns the time of the proven block for the `params` of `getAccountProof`."""
+        if proof := await self._fetch_proof(connection, "getAccountProof", params, Response[AccountProof]):
+            await self._verify_account(connection, params, proof)
+            return get_header_time(proof.block.header)
+        block = await self._read_answer(connection, "getBlock", {"commitment": "confirmed"}, Response[Block])
+        return block.value.timestamp_ms
 
     async def read_receipt(self, connection: Connection, params: Mapping[str, Any]) -> Response[Receipt]:
         """Returns the proven receipt for the `params` of `getReceiptProof`."""

@@ -15,7 +15,7 @@ from .calls import Call
 from .capacity import HEADER_SECONDS, PaymentLog
 from .keys import PaymentKey, PaymentOutcome
 from .rounds import Rounds
-from .search import RecordReader, is_history_gap
+from .search import RecordReader
 
 if TYPE_CHECKING:
     from ..wallet import Wallet
@@ -34,6 +34,7 @@ class Payer:
         self._rounds, self._reader = Rounds(wallet), RecordReader(wallet)
         self._log = PaymentLog(wallet, self._rounds)
         self._support, self._migration = SharedRead(self._check_support), SharedRead(self._check_migration)
+        self._marker_check = SharedRead(self._needs_marker)
         self._finality_tasks: dict[int, asyncio.Task[int]] = {}
 
     async def _check_support(self) -> None:
@@ -41,30 +42,27 @@ class Payer:
         if version < PAYMENT_ID_RULES_VERSION:
             raise PaymentIdsUnsupportedError(version)
 
-    async def _check_migration(self) -> None:
-        """Fails if an earlier release may have paid ids that the log lacks."""
+    async def _needs_marker(self) -> bool:
+        """Fails if an earlier release may have paid ids that the log lacks. It sends nothing."""
         if (self._client.genesis.genesis.rules_version or 0) >= PAYMENT_ID_RULES_VERSION:
-            return
+            return False
         # A log evicts only after a migration has let it grow to its limit.
         if (header := await self._log.header.get_value(0)) and (
             header.first.index or (await self._reader.look_up_ids([_MIGRATION_KEY.id]))[0][0].record
         ):
-            return
-        if (await self._wallet._read_nonce({})).value and not await self._has_started_after_activation():
+            return False
+        # Earlier releases use wallet nonces, also after the activation.
+        if (await self._wallet._read_nonce({})).value:
             raise MigrationRequiredError(self._wallet.id)
-        await self._run_call([_MIGRATION_KEY], [import_payments([ZERO_HASH])], True, "confirmed")
+        return True
 
-    async def _has_started_after_activation(self) -> bool:
-        """Whether the block of the wallet's first transaction is stored, and has payment ids."""
-        try:
-            transaction, _ = await self._client._prove_nonce(self._wallet.id, 0, {"commitment": "confirmed"})
-            return (
-                await self._client._prove_header(transaction.id)
-            ).rules_version >= PAYMENT_ID_RULES_VERSION
-        except MesaError as error:
-            if is_history_gap(error):
-                return False
-            raise
+    async def _check_migration(self) -> None:
+        if await self._needs_marker():
+            await self._run_call([_MIGRATION_KEY], [import_payments([ZERO_HASH])], True, "confirmed")
+
+    def _needs_migration_check(self, keys: Sequence[PaymentKey]) -> bool:
+        """A key with a position is newer than the log, so no earlier release has paid it."""
+        return not (self._wallet.payment_options.is_migrated or all(key.position for key in keys))
 
     async def generate_key(self) -> PaymentKey:
         await self._support.get_value()
@@ -85,8 +83,7 @@ class Payer:
     ) -> list[PaymentOutcome]:
         self._wallet._check_payment_keys()
         await self._support.get_value()
-        # A key with a position is newer than the log, so no earlier release has paid it.
-        if not (self._wallet.payment_options.is_migrated or all(key.position for key in keys)):
+        if self._needs_migration_check(keys):
             await self._migration.get_value()
         outcomes = list(filter(None, await self._run_calls(keys, instructions, passes_failures, commitment)))
         assert len(outcomes) == len(keys)
@@ -96,6 +93,9 @@ class Payer:
         self, keys: Sequence[PaymentKey], commitment: Commitment
     ) -> list[PaymentOutcome | None]:
         await self._support.get_value()
+        # An id that an earlier release has paid would be reported as unused.
+        if self._needs_migration_check(keys) and await self._marker_check.get_value():
+            self._marker_check.clear_value()
         endpoints = self._client.endpoints
         for _ in range(endpoints.get_count() - 1):
             try:
