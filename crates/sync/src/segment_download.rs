@@ -30,6 +30,9 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 /// One download uses a source until it has failed this often. A correct one fails once per rotation.
 const MAX_FAILURE_COUNT: u32 = 3;
 
+/// A correct source repairs a damaged segment in this time.
+const REPAIR_DURATION: Duration = Duration::from_secs(120);
+
 /// The offers of each peer that has segments, newest first.
 pub(crate) type SegmentOffers = BTreeMap<ValidatorId, Vec<SnapshotOffer>>;
 
@@ -46,10 +49,22 @@ pub(crate) async fn collect_segment_offers(fetcher: &mut Fetcher, peers: &[Valid
 /// The sources that have sent wrong data since the start.
 #[derive(Default)]
 pub(crate) struct SourceFaults {
-    /// They are never asked again.
+    /// They are not asked.
     pub wrong_segments: BTreeSet<ValidatorId>,
+    /// When each of those is asked again, or `None` after that, which bounds the bytes that a liar wastes.
+    retry_times: BTreeMap<ValidatorId, Option<Duration>>,
     /// They are asked only for whole segments.
     pub wrong_changes: BTreeSet<ValidatorId>,
+}
+
+impl SourceFaults {
+    /// Admits each excluded source once more after [`REPAIR_DURATION`].
+    fn update_exclusions(&mut self, now: Duration) {
+        self.wrong_segments.retain(|peer| {
+            let retry_time = self.retry_times.entry(*peer).or_insert(Some(now + REPAIR_DURATION));
+            retry_time.take_if(|time| *time <= now).is_none()
+        });
+    }
 }
 
 /// Returns the height to download and its sources.
@@ -100,6 +115,7 @@ impl SegmentDownload<'_, '_> {
     ) -> Result<u64, DownloadError> {
         let mut failure_counts = BTreeMap::new();
         let mut failure = DownloadError::Peer(anyhow!("no source has sent a state"));
+        self.faults.update_exclusions(self.common.fetcher.port.get_time());
         loop {
             offers.retain(|peer, _| !self.faults.wrong_segments.contains(peer));
             offers.values_mut().for_each(|offers| offers.retain(self.is_useful));

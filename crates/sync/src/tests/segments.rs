@@ -196,6 +196,19 @@ fn a_lying_source_installs_nothing_and_is_asked_for_few_segments() {
 }
 
 #[test]
+fn the_only_source_is_asked_again_after_it_has_repaired_a_segment() {
+    let (chain, disks) = (build_chain(), [0, 1].map(SimulatedFileSystem::new));
+    let source = start_source(&disks[0], &chain, &LEDGERS[0], 1_000);
+    advance_source(&source, &chain, 45);
+    let mut is_damaged = true;
+    let result = run_download(&disks[1], &chain, 1, |_, object| match object {
+        Object::Segment { .. } if std::mem::take(&mut is_damaged) => Answer::Object([1; 9_000].into()),
+        _ => serve_object(&source, object),
+    });
+    assert_eq!((result.unwrap(), load_state(&disks[1], &chain)), (Some(40), Some(40)));
+}
+
+#[test]
 fn a_returning_node_downloads_only_changes_from_all_sources_and_a_damaged_segment_whole() {
     let (chain, source_disk) = (build_chain(), SimulatedFileSystem::new(0));
     let (source, disk) =
