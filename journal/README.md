@@ -23,6 +23,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [The figures of version 0.3.0](figures-of-0.3.0.md)
 - [What the fixes after 0.4.0 cost](cost-of-the-bug-fixes.md)
 - [Running the benchmark on real hosts](benchmark-on-real-hosts.md)
+- [The deployed path on real hosts](deployed-path-on-real-hosts.md)
 
 ## Consensus
 
@@ -59,6 +60,9 @@ Each entry records one decision: the problem, the options with their measurement
 - [Leaders pack what a quorum can execute](execution-throttle.md)
 - [A wallet's backlog counts as a few skips](packer-skip-budget.md)
 - [The mempool's wallet table is sparse](sparse-wallet-table.md)
+- [One copy of a batch per link](site-relays.md)
+- [Detours around a cut or slow link](detours.md)
+- [Temporary sequences and deadlines in the mempool](temporary-sequences-in-the-mempool.md)
 
 ## Execution
 
@@ -72,6 +76,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Verification on arrival](verification-on-arrival.md)
 - [Dividing the signature checks](signature-division.md)
 - [Payment logs in the primary executor](payment-log-index.md)
+- [The primary on 1,000 markets](many-markets.md)
 
 ## The guard and the auditor
 
@@ -90,6 +95,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Payment ids in the auditor](auditor-payment-ids.md)
 - [The invariant scan without a record per wallet](auditor-scan.md)
 - [The served check keeps sums instead of a copy](record-sums.md)
+- [Verified groups in place of the auditor's copy](auditor-verified-groups.md)
 
 ## Ledger rules
 
@@ -116,6 +122,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [The disk growth of an idle validator](idle-growth.md)
 - [Segments and a change log](segments.md)
 - [State sync fetches one verified segment at a time](state-sync-by-segments.md)
+- [One base table](one-base-table.md)
 
 ## Serving clients
 
@@ -131,6 +138,10 @@ Each entry records one decision: the problem, the options with their measurement
 - [Balances at one height](past-balances.md)
 - [TLS in the nodes](tls-in-the-nodes.md)
 - [Hiding nonces and guardians](private-nonces.md)
+- [Outcomes on a gateway do not wait for its executors](gateway-latency.md)
+- [A finalized read on a gateway takes one round](gateway-reads.md)
+- [A second gateway reports outcomes from standby copies](two-gateways.md)
+- [Looking up a payment id](payment-lookups.md)
 
 ## Clients and commands
 
@@ -150,6 +161,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [The commands pin a chain on first use](chain-pins.md)
 - [Clients on real networks](clients-on-real-networks.md)
 - [A payout needs its total](control-totals.md)
+- [Payment ids in the client and the commands](payment-clients.md)
 
 ## Operations
 

@@ -4,7 +4,7 @@ Testers who wrote none of the code found these on real processes, at load averag
 
 | Steps | Result | Cause |
 | --- | --- | --- |
-| Damage one segment on each of three sources, and start an empty validator | It excludes all three, although they repair themselves within 10 s. It logs only `no source has sent a state`. A restart syncs in 3 s | `SourceFaults::wrong_segments` never expires. It should, with a backoff, once no other source remains |
+| Damage one segment on each of three sources, and start an empty validator | It excludes all three, although they repair themselves within 10 s. It logs only `no source has sent a state`. A restart syncs in 3 s | **Fixed:** an excluded source is asked once more after 120 s |
 | A validator with 32 MiB of segments and 80 MB free returns after its peers have pruned | It demands 99.7 MB, and stays `catching_up` | `select_placement` assumes 55% of the canonical size, and this state packs smaller |
 | Overload a gateway for 12 s with 32 clients that retry, beside light clients | In one of two runs, confirmations nearly stopped for 3 s | Not found. The machine was starved |
 | Start an empty validator without `genesis.snapshot` among peers of 0.5.0 | It says only that it downloads a state | The message should name the remedy: restore the file, or upgrade a peer |
