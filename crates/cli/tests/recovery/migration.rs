@@ -121,6 +121,19 @@ fn old_result_file_stops_a_payout_whose_journal_is_not_imported() {
     assert_eq!(run_json(&fixture, "carol", command, 3)["already_paid"], 2);
 }
 
+#[test]
+fn evicted_log_needs_the_marker_among_its_evicted_records() {
+    let fixture = start_upgraded_network();
+    let transfer = "transfer --to 2 --amount 1 --payment-id new";
+    for command in ["migrate", "payment log --records 0"] {
+        run_json(&fixture, "carol", command, 0);
+    }
+    assert_failure(&fixture, "carol", transfer, "`mesa migrate --finish`");
+    for command in ["migrate --finish", "payment log --records 0", transfer] {
+        run_json(&fixture, "carol", command, 0);
+    }
+}
+
 /// The first release kept the journal beside the file. This one has the transactions of a later release's journal.
 #[test]
 fn journal_of_version_1_is_imported_without_its_torn_last_line() {

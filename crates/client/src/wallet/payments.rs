@@ -181,10 +181,9 @@ impl Wallet {
         if self.client.get_genesis().genesis.get_initial_rules_version() >= PAYMENT_ID_RULES_VERSION {
             return Ok(false);
         }
-        // A log evicts only after a migration has let it grow to its limit.
         if let Some(header) = self.read_log_header(HEADER_LIFETIME).await?
-            && (header.first.index > 0
-                || self.look_up_ids(&[get_migration_id()]).await?.0[0].record.is_some())
+            && (self.look_up_ids(&[get_migration_id()]).await?.0[0].record.is_some()
+                || header.first.index > 0 && self.may_have_evicted_marker().await?)
         {
             return Ok(false);
         }
@@ -192,6 +191,14 @@ impl Wallet {
         match self.read_wallet_nonce().await? {
             0 => Ok(true),
             _ => Err(ClientError::MigrationRequired { wallet: self.id }),
+        }
+    }
+
+    /// It is true if the evicted records cannot be searched. An id without a start is then refused in any case.
+    async fn may_have_evicted_marker(&self) -> Result<bool, ClientError> {
+        match self.read_statuses(&[get_migration_id().into()], Commitment::Confirmed).boxed().await {
+            Err(error) if error.is_history_gap() || matches!(error, ClientError::InvalidInput(_)) => Ok(true),
+            result => Ok(result?[0].is_some()),
         }
     }
 
@@ -334,6 +341,14 @@ impl Wallet {
         if self.needs_migration_check(keys) && !self.needs_marker().boxed().await? {
             self.payments.is_migrated.set(()).ok();
         }
+        self.read_statuses(keys, commitment).await
+    }
+
+    async fn read_statuses(
+        &self,
+        keys: &[PaymentKey],
+        commitment: Commitment,
+    ) -> Result<Vec<Option<PaymentOutcome>>, ClientError> {
         let endpoints = self.client.get_endpoints();
         for _ in 1..endpoints.get_count() {
             match self.run_calls(keys, None, false, commitment).boxed().await {
