@@ -134,6 +134,33 @@ fn evicted_log_needs_the_marker_among_its_evicted_records() {
     }
 }
 
+/// The transfer stands in for a payout of release 0.5.0, which sends its rows without ids.
+#[test]
+#[should_panic(expected = "the row is paid twice")]
+fn known_issue_old_payout_after_the_migration_is_paid_again() {
+    let fixture = start_upgraded_network();
+    run_json(&fixture, "carol", "migrate --finish", 0);
+    run_json(&fixture, "carol", "transfer --to 2 --amount 3 --asset EUR --reference march", 0);
+    std::fs::write(fixture.get_path("march.csv"), "wallet,amount,asset,reference\n2,3,EUR,march\n").unwrap();
+    let output =
+        run_mesa(&fixture, "carol", "payout march.csv --id march --expect-total 3 --state-dir other");
+    assert!(!output.status.success(), "the row is paid twice");
+}
+
+#[test]
+#[should_panic(expected = "the rows are paid twice")]
+fn known_issue_payout_whose_journal_was_omitted_is_paid_again() {
+    let fixture = start_upgraded_network();
+    run_json(&fixture, "carol", "migrate --finish --state-dir other", 0);
+    std::fs::remove_file(fixture.get_path("suppliers.result.csv")).unwrap();
+    let output = run_mesa(
+        &fixture,
+        "carol",
+        "payout suppliers.csv --id suppliers --expect-total 24 --state-dir other",
+    );
+    assert!(!output.status.success(), "the rows are paid twice");
+}
+
 /// The first release kept the journal beside the file. This one has the transactions of a later release's journal.
 #[test]
 fn journal_of_version_1_is_imported_without_its_torn_last_line() {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use mesa_api::Commitment::{Confirmed, Finalized};
+use mesa_api::{ErrorCode, RpcError};
 use mesa_client::{Client, ClientError, ClientOptions, PaymentKey, Wallet};
 use mesa_testnet::TestNetwork;
 use mesa_types::{AccountId, Code, Instruction, Leg, Reference, ShortList, WalletId};
@@ -146,6 +147,32 @@ fn payment_without_fee_funds_names_the_cause_and_one_without_a_deposit_applies()
     }
     assert_eq!(shell.run_json("payment log --key dave.json")["pageCount"], 0);
     assert_eq!(shell.read_balance("bob", "EUR"), "1000010.00");
+}
+
+#[test]
+#[should_panic(expected = "the second id is refused")]
+fn known_issue_small_log_refuses_new_ids_after_pruning() {
+    let shell = Shell::start(1);
+    for command in [
+        "keygen dave.json",
+        "wallet open --key alice --new-key dave.json",
+        "wallet open-account EUR --key dave.json --sponsor carol",
+        "transfer --key alice --to dave.json --amount 50 --asset EUR",
+    ] {
+        shell.run_text(command);
+    }
+    let transfer = "transfer --key dave.json --to bob --amount 5 --asset EUR --sponsor carol --payment-id";
+    shell.run_text(&format!("{transfer} A"));
+    let proxy = Proxy::start(&shell.cluster.get_rpc_address(0), None);
+    let report_pruning = |_: &str, request: &mut Value| {
+        let error = RpcError::new(ErrorCode::HistoryUnavailable, "pruned");
+        (request["method"] == "getPaymentRecords")
+            .then(|| json!({"jsonrpc": "2.0", "id": request["id"], "error": error}))
+    };
+    proxy.set_faults(Faults { intercept_request: Some(report_pruning), ..Faults::default() });
+    let command = format!("{transfer} B --trust-node --rpc {}", proxy.address);
+    let output = shell.build_command(&command).output().unwrap();
+    assert!(!String::from_utf8_lossy(&output.stderr).contains("pruned"), "the second id is refused");
 }
 
 #[test]
