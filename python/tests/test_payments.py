@@ -335,7 +335,11 @@ async def test_wallet_of_an_earlier_version_waits_for_its_migration(tmp_path: Pa
             ):
                 with pytest.raises(MigrationRequiredError, match="mesa migrate --finish"):
                     await call
+            # A log without pages evicts this record, which does not show a migration.
+            alice.payment_options = PaymentOptions(max_log_records=0)
             assert (await alice.submit_payment(await alice.generate_payment_key(), PAYMENT)).is_applied
+            with pytest.raises(MigrationRequiredError):
+                await alice.submit_payment("a", PAYMENT)
             # Release 0.5.0 may use a wallet nonce after the activation, too.
             require_applied(await carol.execute_instruction(instructions.noop()))
             with pytest.raises(MigrationRequiredError):

@@ -193,7 +193,11 @@ test("a wallet of an earlier rules version waits for its migration", async (cont
   while (!(await alice.generatePaymentKey().catch(() => undefined))) await setTimeout(50);
   await assert.rejects(alice.submitPayment("a", payment), { name: "MigrationRequiredError" });
   await assert.rejects(alice.cancelPayment("a"), /mesa migrate --finish/);
+  // A log without pages evicts this record, which does not show a migration.
+  alice.paymentIdOptions = { maxLogRecords: 0 };
   assert.ok((await alice.submitPayment(await alice.generatePaymentKey(), payment)).isApplied);
+  await assert.rejects(alice.submitPayment("a", payment), { name: "MigrationRequiredError" });
+  await assert.rejects(alice.getPaymentStatus("a"), { name: "MigrationRequiredError" });
   // Release 0.5.0 may use a wallet nonce after the activation, too.
   await carol.sendPayment(payment);
   await assert.rejects(carol.cancelPayment("a"), { name: "MigrationRequiredError" });

@@ -15,11 +15,12 @@ import { HEADER_MS, PaymentLog } from "./capacity.js";
 import { hashId, ID_BYTES, type PaymentKey, type PaymentOutcome } from "./keys.js";
 import { FIRST_POSITION, formatPosition } from "./positions.js";
 import { Rounds, sleep, type Sender } from "./rounds.js";
-import { RecordReader } from "./search.js";
+import { isHistoryGap, RecordReader } from "./search.js";
 
 const PAYMENT_ID_RULES_VERSION = 7;
 const CREATION_TOLERANCE_MS = 5000;
 const POLL_INTERVAL_MS = 10;
+const MARKER_KEY = { id: hashId("mesa-migration") };
 /** An `import_payments` with one zero terms hash. */
 const MARKER_IMPORT = { encoding: Uint8Array.of(48, 1, ...new Uint8Array(ID_BYTES)), writtenAccounts: [] };
 
@@ -29,6 +30,7 @@ export class Payer {
   /** Its value is the rules version of the genesis. */
   readonly #support = new SharedRead(() => this.#checkSupport());
   readonly #migration = new SharedRead(() => this.#checkMigration());
+  readonly #markerCheck = new SharedRead(() => this.#needsMarker());
   readonly #finalityReads = new Map<number, Promise<unknown>>();
 
   constructor(private readonly sender: Sender) {
@@ -52,13 +54,11 @@ export class Payer {
     return initialVersion;
   }
 
-  /** Fails if an earlier release may have paid ids that the log lacks. */
-  async #checkMigration(): Promise<void> {
-    if ((await this.#support.getValue()) >= PAYMENT_ID_RULES_VERSION) return;
-    const [{ log, reader }, { client, id: wallet }] = [this.#parts, this.sender];
-    const [id, header] = [hashId("mesa-migration"), await log.header.getValue(0)];
-    // A log evicts only after a migration has let it grow to its limit.
-    if (header && (header.first.index > 0 || (await reader.lookUpIds([id])).infos[0]?.record)) return;
+  /** Fails if an earlier release may have paid ids that the log lacks. It sends nothing. */
+  async #needsMarker(): Promise<boolean> {
+    if ((await this.#support.getValue()) >= PAYMENT_ID_RULES_VERSION) return false;
+    const [{ client, id: wallet }, header] = [this.sender, await this.#parts.log.header.getValue(0)];
+    if (header && (await this.#hasMarker(header.first.index > 0))) return false;
     const { value: nonce } = await client.readValue(
       "getWallet",
       { wallet },
@@ -67,7 +67,31 @@ export class Payer {
     );
     // Earlier releases use wallet nonces, also after the activation.
     if (nonce !== 0) throw new MigrationRequiredError(wallet);
-    await new Call(this.#parts, [{ key: { id }, instruction: MARKER_IMPORT }], true).runInstructions();
+    return true;
+  }
+
+  /** If the evicted records cannot be read, the marker is assumed to be among them. */
+  async #hasMarker(hasEvicted: boolean): Promise<boolean> {
+    const hasRecord = Boolean((await this.#parts.reader.lookUpIds([MARKER_KEY.id])).infos[0]?.record);
+    if (hasRecord || !hasEvicted) return hasRecord;
+    const item: Item = { key: MARKER_KEY };
+    try {
+      await new Call(this.#parts, [item], false).readOutcomes();
+      return item.outcome !== undefined;
+    } catch (error) {
+      if (isHistoryGap(error) || error instanceof InputError) return true;
+      throw error;
+    }
+  }
+
+  async #checkMigration(): Promise<void> {
+    if (await this.#needsMarker())
+      await new Call(this.#parts, [{ key: MARKER_KEY, instruction: MARKER_IMPORT }], true).runInstructions();
+  }
+
+  /** A key with a position is newer than the log, so no earlier release has paid it. */
+  #needsMigrationCheck(items: Item[]): boolean {
+    return !this.sender.getOptions().isMigrated && items.some(({ key }) => !key.position);
   }
 
   async generateKey(): Promise<PaymentKey> {
@@ -83,9 +107,7 @@ export class Payer {
 
   async runInstructions(items: Item[], passesFailures: boolean): Promise<PaymentOutcome[]> {
     await this.#support.getValue();
-    // A key with a position is newer than the log, so no earlier release has paid it.
-    if (!this.sender.getOptions().isMigrated && items.some(({ key }) => !key.position))
-      await this.#migration.getValue();
+    if (this.#needsMigrationCheck(items)) await this.#migration.getValue();
     await this.#runCalls(items, passesFailures);
     return items.map(({ outcome }) => outcome as PaymentOutcome);
   }
@@ -93,6 +115,9 @@ export class Payer {
   async readOutcomes(keys: PaymentKey[]): Promise<(PaymentOutcome | null)[]> {
     await this.#support.getValue();
     const items = keys.map((key): Item => ({ key }));
+    // An id that an earlier release has paid would be reported as unused.
+    if (this.#needsMigrationCheck(items) && (await this.#markerCheck.getValue()))
+      this.#markerCheck.clearValue();
     await this.#runCalls(items, false);
     return items.map(({ outcome }) => outcome ?? null);
   }

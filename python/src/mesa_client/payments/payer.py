@@ -15,7 +15,7 @@ from .calls import Call
 from .capacity import HEADER_SECONDS, PaymentLog
 from .keys import PaymentKey, PaymentOutcome
 from .rounds import Rounds
-from .search import RecordReader
+from .search import RecordReader, is_history_gap
 
 if TYPE_CHECKING:
     from ..wallet import Wallet
@@ -46,15 +46,25 @@ class Payer:
         """Fails if an earlier release may have paid ids that the log lacks. It sends nothing."""
         if (self._client.genesis.genesis.rules_version or 0) >= PAYMENT_ID_RULES_VERSION:
             return False
-        # A log evicts only after a migration has let it grow to its limit.
-        if (header := await self._log.header.get_value(0)) and (
-            header.first.index or (await self._reader.look_up_ids([_MIGRATION_KEY.id]))[0][0].record
-        ):
+        if (header := await self._log.header.get_value(0)) and await self._has_marker(header.first.index > 0):
             return False
         # Earlier releases use wallet nonces, also after the activation.
         if (await self._wallet._read_nonce({})).value:
             raise MigrationRequiredError(self._wallet.id)
         return True
+
+    async def _has_marker(self, has_evicted: bool) -> bool:
+        """If the evicted records cannot be read, the marker is assumed to be among them."""
+        if (
+            has_record := bool((await self._reader.look_up_ids([_MIGRATION_KEY.id]))[0][0].record)
+        ) or not has_evicted:
+            return has_record
+        try:
+            return any(await self._run_call([_MIGRATION_KEY], None, False, "confirmed"))
+        except (MesaError, ValueError) as error:
+            if isinstance(error, MesaError) and not is_history_gap(error):
+                raise
+            return True
 
     async def _check_migration(self) -> None:
         if await self._needs_marker():
