@@ -183,6 +183,7 @@ EVENT_FIELDS = {
     "instruction_started": "index",
     "hold_changed": "from to holdId #amount expirySlot",
     "market_status_set": "market isCancelOnly",
+    "guardians_changed": "wallet guardian isAdded",
 }
 Block = namedtuple("Block", "header id result result_hash state executions")
 Execution = namedtuple("Execution", "height index entry transaction receipt order_updates")
@@ -197,6 +198,7 @@ def format_fields(field_names, values):
         ("side", SIDES),
         ("isFrozen", [False, True]),
         ("isCancelOnly", [False, True]),
+        ("isAdded", [False, True]),
         ("code", CODE_NAMES),
         ("reason", ["captured", "voided", "expired"]),
     ):
@@ -1992,7 +1994,19 @@ class Checker:
             if not self.expect_equal(check, f"a posting of {subject}", actual, expected):
                 break
 
+    def compare_guardian_fields(self, check, filters, value):
+        """Checks that a page or notification with a guardian filter has completeAfterHeight 0 and no
+        newCustomers. A node of an earlier release may answer otherwise."""
+        if "guardian" in filters and self.event["start"] > self.chain.upgrade_time:
+            self.expect_equal(
+                check,
+                f"(completeAfterHeight, newCustomers) for {filters}",
+                (value.get("completeAfterHeight"), value.get("newCustomers")),
+                (0, None),
+            )
+
     def compare_posting_page(self, params, page, height):
+        self.compare_guardian_fields("posting_pages", params, page)
         postings = (
             posting
             for posting in self.chain.select_postings(
@@ -2409,6 +2423,7 @@ class Checker:
         if event["name"].startswith("heartbeat"):
             self.expect_condition("heartbeats", True, "")
         if topic["type"] == "postings":
+            self.compare_guardian_fields("posting_feed", topic, params)
             expected = self.chain.select_postings(topic, previous_height, height)
             return self.compare_postings("posting_feed", event["name"], update.get("postings", ()), expected)
         if topic["type"] == "slots":

@@ -13,7 +13,7 @@ ZERO = bytes(32)
 NONE = 0xFFFFFFFF
 FIRST_TRADE_NONCE = 2**52
 HOLD_FEE_THRESHOLD = 262_144
-LATEST_RULES_VERSION = 6
+LATEST_RULES_VERSION = 7
 WALLET, ACCOUNT, ASSET, MARKET, HOLDS, REGISTRY = range(6)
 
 CODE_NAMES = {0: "applied"}
@@ -69,6 +69,7 @@ CODE_NAMES.update(
         100,
     )
 )
+CODE_NAMES[138] = "capacity_exhausted"
 CODES = {name: code for code, name in CODE_NAMES.items()}
 
 # A field is a struct format, (maximum count, struct format) for a list, "reference", "funding", "change",
@@ -113,8 +114,9 @@ INSTRUCTION_FIELDS = {
     "set_market_status": ["IB"],
 }
 INSTRUCTION_NAMES = list(INSTRUCTION_FIELDS)
-INSTRUCTION_COUNTS_BY_RULES_VERSION = {1: 20, 2: 20, 3: 29, 4: 29, 5: 37, 6: 37}
+INSTRUCTION_COUNTS_BY_RULES_VERSION = {1: 20, 2: 20, 3: 29, 4: 29, 5: 37, 6: 37, 7: 52}
 ATOMIC_BATCH_TAGS = {1, *range(9, 15), 27, 28}
+VERSION_7_ATOMIC_BATCH_TAGS = {*ATOMIC_BATCH_TAGS, 39, 40}
 CAPTURES = ("capture_hold", "capture_hold_with_reference", "capture_hold_part")
 
 EVENT_FORMATS = {
@@ -142,6 +144,7 @@ EVENT_FORMATS = {
     "market_status_set": "IB",
 }
 EVENT_TAGS = {name: tag for tag, name in enumerate(EVENT_FORMATS)}
+EVENT_FORMATS["guardians_changed"], EVENT_TAGS["guardians_changed"] = "IIB", 27
 
 Transaction = namedtuple(
     "Transaction",
@@ -154,6 +157,12 @@ Change = namedtuple("Change", "number proposal_slot delay_windows min_fee remove
 Header = namedtuple("Header", "version slot height parent_id confirmed_id timestamp_ms payload_hash")
 Vote = namedtuple("Vote", "slot block_id result_hash root_id root_result_hash")
 Receipt = namedtuple("Receipt", "id code index events")
+
+
+class UnsupportedFeatureError(Exception):
+    """The input uses a part of the specification that the model does not implement.
+
+    It is not a ValueError, because callers treat that as a malformed transaction."""
 
 
 class Reader:
@@ -397,6 +406,10 @@ def read_instruction(reader, rules_version, permitted_tags):
     tag = reader.read_bytes(1)[0]
     if tag not in permitted_tags:
         raise ValueError(f"instruction tag is {tag}, expected one of {permitted_tags}")
+    if tag >= len(INSTRUCTION_NAMES):
+        raise UnsupportedFeatureError(
+            f"instruction tag is {tag}, and the model implements only 0 to {len(INSTRUCTION_NAMES) - 1}"
+        )
     name, arguments = INSTRUCTION_NAMES[tag], []
     for field in INSTRUCTION_FIELDS[name]:
         if field == "reference":
@@ -408,9 +421,8 @@ def read_instruction(reader, rules_version, permitted_tags):
             )
         elif field == "instructions":
             count = reader.read_count(32)
-            arguments.append(
-                [read_instruction(reader, rules_version, ATOMIC_BATCH_TAGS) for _ in range(count)]
-            )
+            batch_tags = VERSION_7_ATOMIC_BATCH_TAGS if rules_version >= 7 else ATOMIC_BATCH_TAGS
+            arguments.append([read_instruction(reader, rules_version, batch_tags) for _ in range(count)])
         elif field == "change":
             arguments.append(read_change(reader))
         elif field == "funding":
@@ -438,12 +450,14 @@ def read_instruction(reader, rules_version, permitted_tags):
 
 
 def decode_transaction(chain_id, data, rules_version=LATEST_RULES_VERSION):
-    """Returns the Transaction, or raises ValueError if data is malformed."""
+    """Returns the Transaction. Raises ValueError if data is malformed, and UnsupportedFeatureError if it
+    has a transaction version or an instruction tag that rules version 7 adds."""
     reader = Reader(data)
     version, *fixed_fields = reader.read_fields("BIQQQI")
     cosigners = [item[0] for item in reader.read_list(31, "I")]
     writes, reads = reader.read_list(255, "BI"), reader.read_list(255, "BI")
-    is_sponsored, max_version = version in (2, 4), 4 if rules_version >= 5 else 2 if rules_version >= 3 else 1
+    is_sponsored = version in (2, 4, 6)
+    max_version = 6 if rules_version >= 7 else 4 if rules_version >= 5 else 2 if rules_version >= 3 else 1
     if (
         not 1 <= version <= max_version
         or (is_sponsored and not cosigners)
@@ -451,6 +465,10 @@ def decode_transaction(chain_id, data, rules_version=LATEST_RULES_VERSION):
         or any(kind > 5 or (kind > 3 and id_) for kind, id_ in writes + reads)
     ):
         raise ValueError(f"version {version}, length {len(data)} or a resource is out of range")
+    if version >= 5:
+        raise UnsupportedFeatureError(
+            f"transaction version is {version}, and the model implements only 1 to 4"
+        )
     name, arguments = read_instruction(
         reader, rules_version, range(INSTRUCTION_COUNTS_BY_RULES_VERSION[rules_version])
     )

@@ -1,5 +1,9 @@
-"""A serial model of docs/specification.md, rules versions 1 to 6. It omits the limits of the registry
-tables."""
+"""A serial model of docs/specification.md, rules versions 1 to 7. It omits the limits on assets and
+markets, and on the registry tables before version 7.
+
+Transaction versions 5 and 6, the instruction tags from 37 and a snapshot with extension tables raise
+UnsupportedFeatureError. Only those can fill an extension table or set a policy's flags, so the state hash
+has no "mesa-extensions" term, and the default capacities apply."""
 
 import bisect
 import json
@@ -21,6 +25,7 @@ from encoding import (
     MerkleTree,
     Reader,
     Receipt,
+    UnsupportedFeatureError,
     ValidatorSet,
     build_genesis_set,
     build_signed_message,
@@ -87,6 +92,8 @@ MAX_MARKET_ORDERS, MAX_SEAT_ORDERS, MAX_HOLDS, MAX_ACCOUNT_HOLDS, MAX_HOLD_SLOTS
     16_384,
     2**28,
 )
+# The capacities of rules version 7 without a limits record.
+MAX_WALLETS, MAX_ACCOUNTS, MAX_POLICIES, MAX_SEATS = 220_000_000, 440_000_000, 2**23, 2**24
 
 
 class InstructionError(Exception):
@@ -303,6 +310,10 @@ class Model:
     def __init__(self, snapshot, genesis=None):
         reader, self.undo_log, self.rule_counts = Reader(snapshot), [], Counter()
         snapshot_version, self.chain_id = reader.read_fields("8sI32sQQ32s32s32s32s")[1:3]
+        if snapshot_version > 3:
+            raise UnsupportedFeatureError(
+                f"snapshot version is {snapshot_version}, and the model implements only 1 to 3"
+            )
         self.operator, self.treasury, self.min_fee, self.block_cost_limit = reader.read_fields("IIQQ")
         self.genesis, self.validator_set, self.has_governance = (
             genesis,
@@ -584,6 +595,9 @@ class Model:
         self.rule_counts[rule_name] += not condition
         require_condition(condition, code_name)
 
+    def check_capacity(self, table, max_record_count):
+        require_condition(self.version < 7 or len(table) < max_record_count, "capacity_exhausted")
+
     def get_available(self, account):
         return self.accounts[account].balance - self.accounts[account].held
 
@@ -733,8 +747,14 @@ class Model:
 
     def find_hold(self, source, destination, hold_id, signer_account):
         index = self.holds.find_first((source, destination, hold_id))
+        is_authorized = (
+            signer_account < len(self.accounts) and self.accounts[signer_account].wallet in self.signers
+        )
+        if self.version >= 7:
+            self.rule_counts["unauthorized_unknown_hold"] += not is_authorized and index is None
+            require_condition(is_authorized, "not_authorized")
         require_condition(index is not None, "unknown_hold")
-        require_condition(self.accounts[signer_account].wallet in self.signers, "not_authorized")
+        require_condition(is_authorized, "not_authorized")
         return index
 
     def close_hold(self, index, reason):
@@ -765,6 +785,7 @@ class Model:
         self.close_hold(self.find_hold(source, destination, hold_id, destination), 1)
 
     def append_account(self, wallet, asset):
+        self.check_capacity(self.accounts, MAX_ACCOUNTS)
         account = self.accounts.append_record(
             Account(wallet, asset, 0, 0, self.wallets[wallet].last_account, 1)
         )
@@ -773,6 +794,7 @@ class Model:
 
     def run_open_wallet(self, key):
         require_condition(not is_weak_key(key), "invalid_key")
+        self.check_capacity(self.wallets, MAX_WALLETS)
         wallet = self.wallets.append_record(Wallet(key, ZERO, 0, NONE, 0))
         self.events.append(("wallet_opened", wallet))
         self.append_account(wallet, 0)
@@ -843,9 +865,18 @@ class Model:
         policy = Policy(
             threshold, len(guardians), requires_approval, struct.pack("<7I", *(guardians + [0] * 7)[:7])
         )
-        if not self.wallets[self.sender].policy:
+        if self.wallets[self.sender].policy:
+            old_guardians = list_guardians(self.policies[self.wallets[self.sender].policy - 1])
+        else:
+            old_guardians = []
+            self.check_capacity(self.policies, MAX_POLICIES)
             self.wallets.set_fields(self.sender, policy=len(self.policies) + 1)
         self.policies.write_record(self.wallets[self.sender].policy - 1, policy)
+        if self.version >= 7:
+            changes = [(guardian, 0) for guardian in old_guardians if guardian not in guardians]
+            changes += [(guardian, 1) for guardian in guardians if guardian not in old_guardians]
+            self.events += [("guardians_changed", self.sender, *change) for change in changes]
+            self.rule_counts["guardian_change"] += len(changes)
 
     def run_recover_wallet(self, wallet, key):
         require_condition(wallet < len(self.wallets), "unknown_wallet")
@@ -1018,6 +1049,7 @@ class Model:
         require_condition(self.get_available(account) >= amount, "insufficient_funds")
         self.debit_account(account, amount)
         if self.find_seat(market, False) is None:
+            self.check_capacity(self.seats[market], MAX_SEATS // len(self.markets))
             self.seats[market].append_record(Seat(self.sender, *[0] * 8))
         self.seats[market].add_to_fields(self.find_seat(market), **{field: amount})
 

@@ -93,6 +93,12 @@ def list_mutations(chain):
             lambda event: get_value(event)["items"].pop(0),
         ),
         (
+            "posting_pages",
+            "guardian page incomplete",
+            match_call("getPostings", lambda value: "completeAfterHeight" in value),
+            lambda event: get_value(event).update(completeAfterHeight=1),
+        ),
+        (
             "posting_feed",
             "posting omitted",
             match_update("postings"),
