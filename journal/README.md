@@ -77,6 +77,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Dividing the signature checks](signature-division.md)
 - [Payment logs in the primary executor](payment-log-index.md)
 - [The primary on 1,000 markets](many-markets.md)
+- [Why cores are idle at the ceiling](idle-cores.md)
 
 ## The guard and the auditor
 
@@ -123,6 +124,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Segments and a change log](segments.md)
 - [State sync fetches one verified segment at a time](state-sync-by-segments.md)
 - [One base table](one-base-table.md)
+- [Stalls without a fault](history-stalls.md)
 
 ## Serving clients
 
@@ -162,6 +164,7 @@ Each entry records one decision: the problem, the options with their measurement
 - [Clients on real networks](clients-on-real-networks.md)
 - [A payout needs its total](control-totals.md)
 - [Payment ids in the client and the commands](payment-clients.md)
+- [Payment ids in Python and TypeScript](scripting-payments.md)
 
 ## Operations
 

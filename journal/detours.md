@@ -60,3 +60,8 @@ We planned to make that faster, and did not: the cut raises Frankfurt's round tr
 ## A site and one more validator
 
 No relay reaches a validator that is down, so at most 3 detours started, and ended again. At 300,000 tx/s, two runs had gaps of 80 and 210 ms. From 0.5 s after the loss, the worst site's half seconds had a p99 of 116 to 131.
+
+## Finalized reads on a detour
+
+A tester ran 7 validators in 3 sites, with 1,000 finalized reads a second on three of them. During a cut or a delay of 150 ms, the relays refused 935 to 4,159 honest envelopes, and 0 to 1,595 of 21,000 reads were missed, against 2,805 to 7,000 without detours.
+The limit of 600 frames a second per pair had not counted the read rounds. It is now 1,200, which is not measured again. Five faulty origins, instead of ten, can therefore fill one relay's limit for a target.

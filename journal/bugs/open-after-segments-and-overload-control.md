@@ -19,6 +19,6 @@ Found by reading:
 
 ## Tests that fail on starved cores
 
-`queued_reads_do_not_time_out` failed on starved cores, through a bug of the client. A read that waited for one of the 1,024 permits was charged the time for which the node had been silent, and a node is also silent while a paused caller has sent nothing. Logging the timed-out call showed a timeout of 0 ns, after three wrong guesses (the test's link, tokio's cooperative budget, and answers out of order). That time now counts only after another call has timed out.
+`queued_reads_do_not_time_out` failed on starved cores, through a bug of the client. A read that waited for one of the 1,024 permits was charged the time for which the node had been silent, and a node is also silent while a paused caller has sent nothing. Logging the timed-out call showed a timeout of 0 ns, after three wrong guesses (the test's link, tokio's cooperative budget, and answers out of order). That time now counts only after another call has timed out. The test then failed once more: a paused caller's timers also run for the requests that it has not sent yet. A timeout now has eight steps, and a pause counts as one.
 
 `download_may_take_longer_than_the_request_timeout_unless_it_trickles` failed once beside a second test suite.

@@ -136,8 +136,11 @@ impl Router {
 
     /// Returns what the transport needs of an [`Effect::PeersChanged`](crate::Effect::PeersChanged).
     pub fn list_peer_locations(statuses: &[PeerStatus]) -> Vec<PeerLocation> {
-        let convert_status =
-            |status: &PeerStatus| PeerLocation { site: status.site, is_available: status.is_available() };
+        let convert_status = |status: &PeerStatus| PeerLocation {
+            site: status.site,
+            is_available: status.is_available(),
+            is_outdated: status.is_outdated,
+        };
         statuses.iter().map(convert_status).collect()
     }
 

@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use mesa_api::methods::GetBalance;
 use mesa_api::{Commitment, ErrorCode, RpcError};
 use mesa_served_check::Submission;
-use mesa_types::TransactionId;
+use mesa_types::{Transaction, TransactionId};
 
 use crate::access::nonces::Concealment;
 use crate::admission::AdmissionResult;
 use crate::backend::Backend;
+use crate::state::read_state;
 use crate::statuses::is_open;
 use crate::tracker::OutcomeTarget;
 use crate::{Refusal, Unavailable};
@@ -131,12 +133,27 @@ impl Backend {
                     unwatched.refused.push((sequence, id, self.report_contradiction(description)))
                 }
                 (_, Some(refusal)) => {
-                    unwatched.refused.push((sequence, id, self.convert_refusal(refusal, was_stale)))
+                    let error = self.check_fee_account(&refusal, bytes).err();
+                    let error = error.unwrap_or_else(|| self.convert_refusal(refusal, was_stale));
+                    unwatched.refused.push((sequence, id, error))
                 }
                 (_, None) => unwatched.pending.push(submission),
             }
         }
         unwatched
+    }
+
+    /// A refusal for lack of funds reports a balance, which is compared with the auditor's like any other.
+    fn check_fee_account(&self, refusal: &Refusal, transaction: &[u8]) -> Result<(), RpcError> {
+        let (Refusal::FeeUnaffordable { .. }, Ok(transaction)) = (refusal, Transaction::decode(transaction))
+        else {
+            return Ok(());
+        };
+        let method = GetBalance { account: transaction.body.envelope.fee_account };
+        match read_state(self, method, Commitment::Confirmed) {
+            Err(error) if error.get_name() != ErrorCode::NotFound => Err(error),
+            _ => Ok(()),
+        }
     }
 
     fn convert_refusal(&self, refusal: Refusal, was_stale: bool) -> RpcError {

@@ -18,6 +18,9 @@ const MAX_TIME_PER_BYTE: Duration = Duration::from_nanos(62_500);
 /// It bounds the wait for a node that sends other messages without end.
 const MAX_TIMEOUT_FACTOR: u32 = 32;
 
+/// A pause of the caller, in which it may not even have sent its request, counts as at most a timeout divided by this.
+const TIMEOUT_STEP_COUNT: u32 = 8;
+
 struct Transfers {
     /// When bytes last arrived.
     read_time: Instant,
@@ -66,18 +69,21 @@ impl TransferMeter {
         self.0.lock().has_partial_message = false;
     }
 
-    /// Returns `None` if `future` takes longer than `limit`, without the time in which a message is arriving.
+    /// Returns `None` if `future` takes longer than `limit`, without the time in which a message is arriving or the
+    /// caller is not polled.
     pub(crate) async fn limit_wait<F: Future>(&self, limit: Duration, future: F) -> Option<F::Output> {
-        let (start_time, start_duration) = (Instant::now(), self.0.lock().duration);
-        let (mut future, mut remaining) = (pin!(future), limit);
+        let (start_duration, max_step) =
+            (self.0.lock().duration, (limit / TIMEOUT_STEP_COUNT).max(Duration::from_millis(1)));
+        let (mut future, mut waited, mut remaining) = (pin!(future), Duration::ZERO, limit);
         loop {
-            if let Ok(output) = timeout(remaining, &mut future).await {
+            let step = remaining.min(max_step);
+            if let Ok(output) = timeout(step, &mut future).await {
                 return Some(output);
             }
+            waited += step;
             let mut transfers = self.0.lock();
             let extended = limit.saturating_add(transfers.duration - start_duration);
-            remaining =
-                extended.min(limit.saturating_mul(MAX_TIMEOUT_FACTOR)).saturating_sub(start_time.elapsed());
+            remaining = extended.min(limit.saturating_mul(MAX_TIMEOUT_FACTOR)).saturating_sub(waited);
             if remaining.is_zero() {
                 transfers.has_timed_out = true;
                 return None;
@@ -119,5 +125,22 @@ impl AsyncWrite for MeteredStream {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.0).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn pause_of_the_caller_leaves_time_for_the_response() {
+        let (meter, limit) = (TransferMeter::new(), Duration::from_millis(400));
+        let exchange = async {
+            tokio::task::yield_now().await;
+            std::thread::sleep(2 * limit);
+            tokio::time::sleep(limit / 8).await;
+        };
+        assert_eq!(meter.limit_wait(limit, exchange).await, Some(()));
+        assert_eq!(meter.limit_wait(limit, std::future::pending::<()>()).await, None);
     }
 }

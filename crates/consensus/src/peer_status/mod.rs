@@ -20,6 +20,8 @@ pub struct PeerStatus {
     pub is_silent: bool,
     /// Whether it reports that it is much slower than the median validator, or that it cannot sign (N2).
     pub is_unhealthy: bool,
+    /// Whether its build may predate the routes between sites, and would discard their frames.
+    pub is_outdated: bool,
     /// The lowest id in its site (N3). A validator is alone in its site until round trips are measured.
     pub site: ValidatorId,
     /// The minimum of our recent round trips to it.
@@ -34,6 +36,7 @@ impl PeerStatus {
         Self {
             is_silent: false,
             is_unhealthy: false,
+            is_outdated: true,
             site: validator,
             round_trip: None,
             quorum_round_trip: None,

@@ -12,6 +12,8 @@ use crate::peer_status::round_trip::RoundTripMeter;
 use crate::peer_status::sites::{assign_sites, get_mask_bit};
 use crate::peer_status::{Heartbeat, PeerStatus, convert_to_micros};
 
+/// Every build that supports this rules version reads the frames of the routes between sites.
+const FIRST_ROUTING_RULES_VERSION: u8 = 7;
 /// A tick lasts 5 ms by default. A pause of this validator counts as one tick, so it makes no peer silent.
 const TICKS_PER_WINDOW_TIMEOUT: u32 = 40;
 const HEARTBEAT_TICKS: u64 = 8;
@@ -179,6 +181,8 @@ impl Core {
     }
 
     fn update_statuses(&mut self) {
+        let version = FIRST_ROUTING_RULES_VERSION.min(self.config.supported_rules_version);
+        let is_earlier_chain = self.tree.get_confirmed_tip().rules_version < version;
         let PeerMonitor { records, statuses, nearby_masks, cached_sites, own_heartbeat, tick, .. } =
             &mut self.monitor;
         let (mut has_changed, mut masks) = (false, Vec::with_capacity(records.len()));
@@ -186,10 +190,15 @@ impl Core {
             let is_own = index == self.config.validator.to_index();
             let heartbeat = if is_own { *own_heartbeat } else { record.heartbeat.unwrap_or_default() };
             let is_silent = !is_own && record.last_heard_tick + SILENCE_TICKS < *tick;
-            has_changed |= (is_silent, heartbeat.is_unhealthy) != (status.is_silent, status.is_unhealthy);
+            let announced_version =
+                self.upgrade.announcements.get_supported_version(ValidatorId(index as u16));
+            let is_outdated = !is_own && is_earlier_chain && announced_version < version;
+            has_changed |= (is_silent, heartbeat.is_unhealthy, is_outdated)
+                != (status.is_silent, status.is_unhealthy, status.is_outdated);
             *status = PeerStatus {
                 is_silent,
                 is_unhealthy: heartbeat.is_unhealthy,
+                is_outdated,
                 site: status.site,
                 round_trip: if is_own { Some(Duration::ZERO) } else { record.round_trip.get_minimum() },
                 quorum_round_trip: heartbeat

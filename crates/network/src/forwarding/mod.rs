@@ -72,6 +72,8 @@ pub struct PeerLocation {
     pub site: ValidatorId,
     /// Whether it is neither silent nor unhealthy.
     pub is_available: bool,
+    /// Whether its build may lack forwarding. It then gets no report, which it would discard as malformed.
+    pub is_outdated: bool,
 }
 
 /// A frame with its receiver, or with its origin.
@@ -207,7 +209,11 @@ impl Forwarder {
     }
 
     fn get_location(&self, id: ValidatorId) -> PeerLocation {
-        self.locations.get(id.to_index()).copied().unwrap_or(PeerLocation { site: id, is_available: true })
+        self.locations.get(id.to_index()).copied().unwrap_or(PeerLocation {
+            site: id,
+            is_available: true,
+            is_outdated: true,
+        })
     }
 
     /// Iterates over the neighbors from our successor, so that no peer is always served last.
@@ -368,6 +374,9 @@ impl Forwarder {
         interval: Duration,
         output: &mut Vec<PeerFrame>,
     ) {
+        if self.get_location(to).is_outdated {
+            return;
+        }
         let peer = self.peers.get_mut(to.to_index()).and_then(Option::as_mut);
         let Some(peer) = peer.filter(|peer| peer.last_report_time + interval <= now) else { return };
         let frame = Header::Report(peer.build_report(now, self.link_states.clone())).encode_frame(&[]);

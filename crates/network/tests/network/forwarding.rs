@@ -31,7 +31,8 @@ fn create_forwarder(index: usize, secret_byte: u8) -> Forwarder {
     let secret = blake3::hash(&[index as u8, secret_byte]).into();
     let mut forwarder = Forwarder::new(convert_id(index), secret, ForwardingOptions::default());
     forwarder.set_neighbors(list_keys());
-    let locate = |index| PeerLocation { site: convert_id(index / SITE_SIZE), is_available: true };
+    let locate =
+        |index| PeerLocation { site: convert_id(index / SITE_SIZE), is_available: true, is_outdated: false };
     forwarder.set_locations((0..VALIDATOR_COUNT).map(locate).collect());
     forwarder
 }

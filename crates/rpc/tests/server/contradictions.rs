@@ -95,6 +95,25 @@ async fn assert_refused(fixture: &Fixture, method: &str, params: serde_json::Val
 }
 
 #[tokio::test]
+async fn wrong_balance_of_a_fee_account_is_not_reported_in_a_refusal() {
+    let fixture = Fixture::start_on(TestChain::with_load_fault("test", 12, 0, |_| {}), build_config()).await;
+    fixture.chain.controls.lock().store_fault = Some(|block| {
+        Arc::make_mut(&mut block.delta).accounts.0.iter_mut().for_each(|(_, account)| account.balance = 0)
+    });
+    fixture.chain.confirm_block(&[fixture.sign_transfer(1, 0, 5)]);
+    fixture.chain.controls.lock().store_fault = None;
+    fixture.chain.controls.lock().refusal = Some(mesa_rpc::Refusal::FeeUnaffordable { fee: 1, available: 0 });
+    for (wallet, nonce, expected) in [(1, 1, ErrorCode::InternalError), (11, 0, ErrorCode::FeeUnaffordable)] {
+        let statuses = fixture.submit_transactions(&[fixture.sign_transfer(wallet, nonce, 5)]).await;
+        let [TransactionStatus::Refused { error }] = &statuses[..] else {
+            panic!("statuses are {statuses:?}")
+        };
+        assert_eq!(error.get_name(), expected);
+    }
+    assert!(fixture.chain.mismatches.lock().pop().is_some());
+}
+
+#[tokio::test]
 async fn wrong_balance_in_the_store_is_refused_at_every_age() {
     let faults: [fn(&mut ExecutedBlock); 3] = [
         |block| Arc::make_mut(&mut block.delta).accounts.0.last_mut().unwrap().1.status += 1,
