@@ -11,6 +11,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
@@ -269,14 +270,12 @@ def test_wallet_links_to_its_history_and_dates_its_holds(cluster: Cluster, page:
         result = submit_lookup(page, "wallet", str(wallet))
         expect(result.locator("td[data-heading=Reference]")).to_have_text(REFERENCE_UUID)
         expiry_text = result.locator("td[data-heading=Expiry]").inner_text()
-        expiry = re.fullmatch(r"slot [\d,]+ \(about (.*) UTC\)", expiry_text)
-        assert expiry, expiry_text
-        assert abs(datetime.fromisoformat(f"{expiry[1]}Z") - expected_expiry) < timedelta(hours=1)
+        assert abs(datetime.fromisoformat(expiry_text.replace(" UTC", "Z")) - expected_expiry) < timedelta(minutes=1)
         for width in [360, 1161]:
             page.set_viewport_size({"width": width, "height": 740})
             assert page.evaluate(OVERFLOW_SCRIPT) == [0, 0], width
         result.get_by_role("link", name=hold["id"]).click()
-        expect(result).to_contain_text(re.compile(r"Holdopen until slot [\d,]+ \(about 20"))
+        expect(result).to_contain_text(f"Holdopen until {expiry_text}")
         page.go_back()
         result.get_by_role("link", name="USD history").click()
         expect(page).to_have_url(re.compile(f"#account={3 * wallet}$"))
@@ -308,12 +307,12 @@ def test_funds_are_traced_through_holds_markets_and_failures(cluster: Cluster, p
 
     result = submit_lookup(page, "account", "3")
     hold_row = result.locator("tr", has_text="50.00 USD (h")
-    if expiry := re.search(r"open until slot ([\d,]+)", hold_row.inner_text()):
-        script = "(slot) => document.getElementById('confirmed-slot').textContent.replaceAll(',', '') > slot"
-        page.wait_for_function(script, arg=int(expiry[1].replace(",", "")), timeout=90_000)
+    deadline = time.monotonic() + 90
+    while "open until" in hold_row.inner_text() and time.monotonic() < deadline:
+        page.wait_for_timeout(500)
         page.reload()
     for amount, text in [
-        ("80.00 USD (held)", "open until slot"),
+        ("80.00 USD (held)", "open until 20"),
         ("70.00 USD (hold ended)", "captured 65.00 USD at"),
         ("60.00 USD (hold ended)", "voided at"),
         ("50.00 USD (hold ended)", "expired at"),

@@ -514,10 +514,18 @@ impl Shared {
         height: u64,
         read: impl FnOnce(&Volume, &super::Row) -> Result<T>,
     ) -> Result<T> {
-        match self.history.find_hidden_range(height, self.get_history_height()) {
-            Some(heights) => Err(describe_gap(&heights)),
-            None => self.history.read_with_row(height, read),
+        let history_height = self.get_history_height();
+        if let Some(heights) = self.history.find_hidden_range(height, history_height) {
+            return Err(describe_gap(&heights));
         }
+        self.history.read_with_row(height, read).map_err(|error| {
+            // After a state sync, no volume marks the end of the gap until the writer has stored a block.
+            let gap = self.history.list_gaps(history_height).into_iter().find(|gap| gap.contains(&height));
+            match (error, gap) {
+                (StorageError::HistoryUnavailable { .. }, Some(gap)) => describe_gap(&gap),
+                (error, _) => error,
+            }
+        })
     }
 
     /// Reads the finalized `height` from the disk or, if it is unavailable there, from the history store.
