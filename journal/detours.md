@@ -64,4 +64,4 @@ No relay reaches a validator that is down, so at most 3 detours started, and end
 ## Finalized reads on a detour
 
 A tester ran 7 validators in 3 sites, with 1,000 finalized reads a second on three of them. During a cut or a delay of 150 ms, the relays refused 935 to 4,159 honest envelopes, and 0 to 1,595 of 21,000 reads were missed, against 2,805 to 7,000 without detours.
-The limit of 600 frames a second per pair had not counted the read rounds. It is now 1,200, which is not measured again. Five faulty origins, instead of ten, can therefore fill one relay's limit for a target.
+The limit of 600 frames a second per pair does not count the read rounds. It stays, because at 1,200 five faulty origins, instead of ten, could fill one relay's limit for a target. Coalescing the rounds on a detour is untried.

@@ -11,9 +11,9 @@ const ORIGIN_BYTES_PER_SECOND: u32 = 48 << 20;
 const TOTAL_BYTES_PER_SECOND: u32 = 128 << 20;
 /// A burst then fits into the queue of the consensus channel, and displaces none of the relay's own frames.
 const TARGET_BYTES_PER_SECOND: u32 = 19 << 20;
-/// The frames from one origin to one target. An honest origin on a detour sends about 300, and up to 800 more while both
-/// serve finalized reads.
-const PAIR_FRAMES_PER_SECOND: u32 = 1_200;
+/// The frames from one origin to one target. An honest origin on a detour sends about 300, and can exceed this while it
+/// serves finalized reads (`journal/detours.md`).
+const PAIR_FRAMES_PER_SECOND: u32 = 600;
 /// It leaves a part of each connection's 10,000 frames a second to the relay's own.
 const TARGET_FRAMES_PER_SECOND: u32 = 6_000;
 /// Each limit can be used this long in advance, which covers a pause of the origin or the relay.

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use crossbeam_channel::Receiver;
 use mesa_crypto::SigningKey;
+use mesa_network::forwarding::PeerLocation;
 use mesa_network::{
     Channel, NetworkHandle, PeerRole, RunningTransport, Transport, TransportConfig, TransportOptions,
     query_peer,
@@ -416,6 +417,8 @@ fn frames_take_a_detour_around_a_cut_connection() {
         Node::from_transport(transport)
     };
     let nodes: Vec<_> = configs.into_iter().map(start_node).collect();
+    let locate = |index| PeerLocation { site: ValidatorId(index), is_available: true, is_outdated: false };
+    nodes.iter().for_each(|node| node.handle.set_peer_locations((0..3).map(locate).collect()));
     // Reports leave with other frames, and validators 0 and 1 must have exchanged two of them.
     let broadcast_text = |text: &'static str| {
         nodes
